@@ -1,0 +1,53 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.mergeq</groupId>
+    <artifactId>mergeq-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>mergeq-coordinator</artifactId>
+  <description>Leader logic, leases, dispatch, history store and HTTP server</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-planner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.javalin</groupId>
+      <artifactId>javalin</artifactId>
+    </dependency>
+  </dependencies>
+</project>

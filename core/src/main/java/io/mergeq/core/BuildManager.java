@@ -1,0 +1,159 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.DUPLICATE_BUILD;
+import static io.mergeq.core.Rejection.Reason.INVALID_PATH;
+import static io.mergeq.core.Rejection.Reason.NO_FREE_SLOT;
+import static io.mergeq.core.Rejection.Reason.UNKNOWN_BUILD;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Funds, cancels and finishes builds. */
+final class BuildManager {
+    private final QueueState state;
+
+    BuildManager(QueueState state) {
+        this.state = state;
+    }
+
+    void fundBuild(Command.FundBuild command) throws CommandRejectedException {
+        PendingChange head = state.requirePendingChange(command.head());
+        if (state.ledger.getFreeSlotCount() == 0) {
+            throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a build of " + head);
+        }
+        List<PendingChange> included = new ArrayList<>();
+        List<PendingChange> excluded = new ArrayList<>();
+        if (command.kind() == BuildKind.PROBE) {
+            included.addAll(head.getPendingAncestors());
+        } else {
+            partitionDependencies(head, command.assumesNotLanded(), included, excluded);
+        }
+        List<Build> samePathBuilds = findSamePathBuilds(head, command.kind(), included);
+        WorkerSession session = state.ledger.chooseSession(getAvoidedWorkers(head, samePathBuilds));
+        BuildSpec spec = new BuildSpec(
+                new BuildId(state.nextBuildId++),
+                head.getId(),
+                command.kind(),
+                head.fundedBuildCount++,
+                included.stream().map(PendingChange::getId).toList(),
+                excluded.stream().map(PendingChange::getId).toList(),
+                state.getFinalCount(FinalState.LANDED),
+                session.id(),
+                session.workerName(),
+                state.timeMs);
+        Build build = new Build(head, included, new BuildRecord(spec, null, null, List.of()));
+        head.addBuild(build);
+        state.ledger.chargeSlot(build);
+        state.events.add(new QueueEvent.BuildFunded(spec));
+    }
+
+    Build requireChargedBuild(BuildId id) throws CommandRejectedException {
+        Build build = state.ledger.findChargedBuild(id);
+        if (build == null) {
+            throw new CommandRejectedException(UNKNOWN_BUILD, "build " + id + " holds no slot");
+        }
+        return build;
+    }
+
+    /** Makes {@code build} cancelling if it is running. */
+    void requestCancel(Build build, CancelReason reason) {
+        if (build.getRecord().state() == BuildState.RUNNING) {
+            build.getHead().removeBuild(build);
+            build.recordCancelRequest(reason);
+            build.getHead().addBuild(build);
+            state.events.add(new QueueEvent.BuildCancelRequested(build.getSpec(), reason));
+        }
+    }
+
+    /** Releases the slot of {@code build}. A build that was cancelled without a request is recorded as lost. */
+    void finishBuild(Build build, BuildReport workerReport) {
+        boolean cancelledWithoutRequest = workerReport.result() == BuildResult.CANCELLED
+                && build.getRecord().state() == BuildState.RUNNING;
+        BuildReport report = cancelledWithoutRequest
+                ? new BuildReport(BuildResult.LOST, List.of(), workerReport.message())
+                : workerReport;
+        boolean otherBuildsCompleted =
+                state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
+        if (report.result().isConclusive()) {
+            state.lastConclusiveResultAtMs = state.timeMs;
+        }
+        build.getHead().removeBuild(build);
+        build.recordCompletion(new BuildCompletion(report, state.timeMs, otherBuildsCompleted));
+        build.getHead().addBuild(build);
+        state.ledger.releaseSlot(build);
+        state.events.add(new QueueEvent.BuildFinished(build.getSpec(), report));
+    }
+
+    /** Marks the builds of {@code head} that assumed the opposite outcome of {@code dependency}, and cancels them. */
+    void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed) {
+        List<String> sharedTargets = null;
+        for (Build build : head.getBuilds()) {
+            if (build.includesDependency(dependency) != landed) {
+                if (sharedTargets == null) {
+                    sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
+                }
+                build.recordContradiction(sharedTargets);
+                if (build.getKind() != BuildKind.PROBE) {
+                    requestCancel(build, CancelReason.REFUTED);
+                }
+            }
+        }
+    }
+
+    private void partitionDependencies(
+            PendingChange head,
+            List<ChangeId> assumesNotLanded,
+            List<PendingChange> included,
+            List<PendingChange> excluded)
+            throws CommandRejectedException {
+        for (ChangeId id : assumesNotLanded) {
+            if (state.findVerdict(id) instanceof Verdict.Landed) {
+                throw new CommandRejectedException(INVALID_PATH, "path of " + head + " omits landed change " + id);
+            }
+        }
+        Set<ChangeId> excludedIds = new HashSet<>(assumesNotLanded);
+        for (PendingChange dependency : head.dependencies) {
+            PendingChange parent = dependency.pendingParent;
+            if (excludedIds.contains(dependency.getId())) {
+                excluded.add(dependency);
+            } else if (parent != null && excludedIds.contains(parent.getId())) {
+                throw new CommandRejectedException(
+                        INVALID_PATH, "path of " + head + " includes " + dependency + " without its parent " + parent);
+            } else {
+                included.add(dependency);
+            }
+        }
+    }
+
+    /** Returns the running builds of the same path, and rejects a build of {@code kind} that may not join them. */
+    private static List<Build> findSamePathBuilds(PendingChange head, BuildKind kind, List<PendingChange> included)
+            throws CommandRejectedException {
+        List<Build> builds = head.runningBuilds.stream()
+                .filter(build -> (build.getKind() == BuildKind.PROBE) == (kind == BuildKind.PROBE)
+                        && build.getIncludedDependencies().equals(included))
+                .toList();
+        for (Build build : builds) {
+            if (build.getKind() == kind) {
+                throw new CommandRejectedException(
+                        DUPLICATE_BUILD, "build " + build.getId() + " already runs this path of " + head);
+            }
+        }
+        if (kind == BuildKind.HEDGE && builds.isEmpty()) {
+            throw new CommandRejectedException(INVALID_PATH, "hedged path of " + head + " is not running");
+        }
+        return builds;
+    }
+
+    /** Returns the workers that run the same path or have lost a build of {@code head}. */
+    private static Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
+        Stream<Build> lostBuilds = head.inconclusiveBuilds.stream()
+                .filter(build -> build.getRecord().result() == BuildResult.LOST);
+        return Stream.concat(samePathBuilds.stream(), lostBuilds)
+                .map(build -> build.getSpec().workerName())
+                .collect(Collectors.toSet());
+    }
+}

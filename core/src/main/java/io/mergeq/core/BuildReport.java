@@ -1,0 +1,19 @@
+package io.mergeq.core;
+
+import java.util.List;
+
+/**
+ * What a worker reports when a build has stopped.
+ *
+ * @param failedTargets the targets that a failed build names: none, one or several
+ * @param message a short explanation for users, or empty
+ */
+public record BuildReport(BuildResult result, List<String> failedTargets, String message) {
+    public BuildReport {
+        failedTargets = List.copyOf(failedTargets);
+    }
+
+    public static BuildReport of(BuildResult result) {
+        return new BuildReport(result, List.of(), "");
+    }
+}

@@ -1,0 +1,32 @@
+package io.mergeq.core;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Everything that an executor needs to run a build. It is derived from committed state, so it can be resent.
+ *
+ * @param changes what to apply on top of the mainline, in queue order: the dependencies assumed to land, their stack
+ *     ancestors that were pending at funding, and last the head
+ * @param landedReferences the {@link Payload#references} of {@code changes} that were on the mainline at funding
+ */
+public record BuildRequest(
+        BuildId id,
+        BuildKind kind,
+        int ordinal,
+        List<String> targets,
+        List<TreeChange> changes,
+        Set<ChangeId> landedReferences) {
+    /** One change in a build's tree. */
+    public record TreeChange(ChangeId id, Payload payload) {}
+
+    public BuildRequest {
+        targets = List.copyOf(targets);
+        changes = List.copyOf(changes);
+        landedReferences = Set.copyOf(landedReferences);
+    }
+
+    public TreeChange head() {
+        return changes.get(changes.size() - 1);
+    }
+}

@@ -1,0 +1,13 @@
+package io.mergeq.core;
+
+/** Why a build was asked to stop. */
+public enum CancelReason {
+    /** One of its assumptions turned out wrong. */
+    REFUTED,
+    /** Its head reached a final state. */
+    HEAD_RESOLVED,
+    /** The planner has a better use for its slot. */
+    PREEMPTED,
+    /** Its worker session is silent. */
+    SESSION_SUSPECTED
+}

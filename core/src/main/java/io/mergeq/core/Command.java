@@ -1,0 +1,58 @@
+package io.mergeq.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An input of the state machine. An {@code actor} is the authenticated principal that issued the command. */
+public sealed interface Command {
+    /** Sets the first budget. It has no effect on a queue that is already initialized. */
+    record InitializeQueue(int budget) implements Command {}
+
+    /** Accepts a change. A retry with the same id and digest succeeds without effect. */
+    record SubmitChange(Submission submission) implements Command {}
+
+    /** Withdraws a change. Only its submitter or an administrator may. A retry succeeds without effect. */
+    record CancelChange(ChangeId change, String actor, boolean administrator) implements Command {}
+
+    /**
+     * Charges a slot, and assigns a build id and a worker session.
+     *
+     * @param assumesNotLanded the dependencies left out of the tree; all other unresolved dependencies are assumed to
+     *     land. Empty for a probe.
+     */
+    record FundBuild(ChangeId head, BuildKind kind, List<ChangeId> assumesNotLanded) implements Command {
+        public FundBuild {
+            assumesNotLanded = List.copyOf(assumesNotLanded);
+        }
+    }
+
+    /** Requests that a running build stop. Its slot stays charged until {@link FinishBuild}. */
+    record PreemptBuild(BuildId build) implements Command {}
+
+    /** Reports that a build has stopped or will never start, and releases its slot. */
+    record FinishBuild(BuildId build, SessionId session, BuildReport report) implements Command {}
+
+    /** Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. */
+    record FailChange(ChangeId change, @Nullable ChangeId conflictsWith) implements Command {}
+
+    /** Opens a worker session. It has no effect on a session that is open. */
+    record OpenSession(SessionId session, String workerName, int slotCount) implements Command {}
+
+    /** Sets or clears suspicion. Suspicion makes the session's builds cancelling; they stay charged. */
+    record SetSessionSuspected(SessionId session, boolean suspected) implements Command {}
+
+    /** Closes a session whose builds have all stopped, by lease expiry or shutdown, and releases them as lost. */
+    record CloseSession(SessionId session) implements Command {}
+
+    /** Sets the requested budget. A lower one takes effect as slots are released. */
+    record SetBudget(int budget, String actor) implements Command {}
+
+    record PauseLanding(String reason, String actor) implements Command {}
+
+    record ResumeLanding(String actor) implements Command {}
+
+    /** Sets whether the sessions of {@code workerName} get new builds. Their running builds continue. */
+    record SetWorkerDrained(String workerName, boolean drained, String actor) implements Command {}
+
+    record SetChangeUrgent(ChangeId change, boolean urgent, String actor) implements Command {}
+}

@@ -1,0 +1,62 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
+import static io.mergeq.core.Rejection.Reason.UNKNOWN_WORKER;
+
+/** Applies operator controls. Each use emits an event that names its actor. */
+final class ControlManager {
+    private final QueueState state;
+    private final VerdictManager verdicts;
+
+    ControlManager(QueueState state, VerdictManager verdicts) {
+        this.state = state;
+        this.verdicts = verdicts;
+    }
+
+    void initializeQueue(int budget) throws CommandRejectedException {
+        if (!state.initialized) {
+            applyBudget(budget);
+            state.events.add(new QueueEvent.QueueInitialized(budget));
+        }
+    }
+
+    void setBudget(Command.SetBudget command) throws CommandRejectedException {
+        applyBudget(command.budget());
+        state.events.add(new QueueEvent.BudgetChanged(command.budget(), command.actor()));
+    }
+
+    void pauseLanding(Command.PauseLanding command) {
+        state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs);
+        state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor()));
+    }
+
+    void resumeLanding(Command.ResumeLanding command) {
+        state.landingPause = null;
+        state.events.add(new QueueEvent.LandingResumed(command.actor()));
+        state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
+    }
+
+    void setWorkerDrained(Command.SetWorkerDrained command) throws CommandRejectedException {
+        String name = command.workerName();
+        if (!state.ledger.getDrainedWorkers().contains(name)
+                && state.ledger.getSessions().stream()
+                        .noneMatch(session -> session.workerName().equals(name))) {
+            throw new CommandRejectedException(UNKNOWN_WORKER, "worker " + name + " has no open session");
+        }
+        state.ledger.setWorkerDrained(name, command.drained());
+        state.events.add(new QueueEvent.WorkerDrainChanged(name, command.drained(), command.actor()));
+    }
+
+    void setChangeUrgent(Command.SetChangeUrgent command) throws CommandRejectedException {
+        state.requirePendingChange(command.change()).urgent = command.urgent();
+        state.events.add(new QueueEvent.UrgencyChanged(command.change(), command.urgent(), command.actor()));
+    }
+
+    private void applyBudget(int budget) throws CommandRejectedException {
+        if (budget < 0) {
+            throw new CommandRejectedException(INVALID_ARGUMENT, "budget must be at least 0, got " + budget);
+        }
+        state.initialized = true;
+        state.ledger.setBudget(budget);
+    }
+}

@@ -1,0 +1,86 @@
+package io.mergeq.core;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The pending changes, and an edge from each to every earlier one that shares a target with it. */
+final class DependencyGraph {
+    private final Map<ChangeId, PendingChange> changes = new LinkedHashMap<>();
+    private final Map<String, List<PendingChange>> changesByTarget = new HashMap<>();
+
+    Collection<PendingChange> getChanges() {
+        return Collections.unmodifiableCollection(changes.values());
+    }
+
+    @Nullable
+    PendingChange findChange(ChangeId id) {
+        return changes.get(id);
+    }
+
+    /** Appends {@code change}, whose sequence exceeds that of every change in the graph. */
+    void addChange(PendingChange change) {
+        ChangeSpec spec = change.getSpec();
+        change.dependencies.addAll(findConflicts(spec));
+        change.dependencies.sort(PendingChange.QUEUE_ORDER);
+        for (PendingChange dependency : change.dependencies) {
+            dependency.dependents.add(change);
+        }
+        change.pendingParent = spec.parent() == null ? null : changes.get(spec.parent());
+        for (String target : spec.targets()) {
+            changesByTarget
+                    .computeIfAbsent(target, unused -> new ArrayList<>(1))
+                    .add(change);
+        }
+        changes.put(spec.id(), change);
+    }
+
+    /** Removes {@code change} and all its edges. */
+    void removeChange(PendingChange change) {
+        changes.remove(change.getId());
+        for (String target : change.getSpec().targets()) {
+            List<PendingChange> affectingChanges = Objects.requireNonNull(changesByTarget.get(target));
+            removeFromSortedList(affectingChanges, change);
+            if (affectingChanges.isEmpty()) {
+                changesByTarget.remove(target);
+            }
+        }
+        for (PendingChange dependency : change.dependencies) {
+            removeFromSortedList(dependency.dependents, change);
+        }
+        for (PendingChange dependent : change.dependents) {
+            removeFromSortedList(dependent.dependencies, change);
+            if (dependent.pendingParent == change) {
+                dependent.pendingParent = null;
+            }
+        }
+        change.dependencies.clear();
+        change.dependents.clear();
+        change.pendingParent = null;
+        change.resolved = true;
+    }
+
+    private Collection<PendingChange> findConflicts(ChangeSpec spec) {
+        if (spec.affectsAllTargets()) {
+            return changes.values();
+        }
+        Set<PendingChange> conflicts =
+                new LinkedHashSet<>(changesByTarget.getOrDefault(ChangeSpec.ALL_TARGETS, List.of()));
+        for (String target : spec.targets()) {
+            conflicts.addAll(changesByTarget.getOrDefault(target, List.of()));
+        }
+        return conflicts;
+    }
+
+    private static void removeFromSortedList(List<PendingChange> sortedChanges, PendingChange change) {
+        sortedChanges.remove(Collections.binarySearch(sortedChanges, change, PendingChange.QUEUE_ORDER));
+    }
+}

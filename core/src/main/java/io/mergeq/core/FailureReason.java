@@ -1,0 +1,11 @@
+package io.mergeq.core;
+
+/** Why a change failed. */
+public enum FailureReason {
+    /** A build failed, its assumptions held, and another failure confirmed it. */
+    BUILD_FAILED,
+    /** The stack parent failed or was cancelled. */
+    PARENT_NOT_LANDED,
+    /** Its builds were lost repeatedly, on distinct workers, while other builds completed. */
+    BUILDS_LOST
+}

@@ -1,0 +1,137 @@
+package io.mergeq.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A live view of a change in the dependency graph. Only the state machine mutates it. */
+public final class PendingChange {
+    /** Orders changes by acceptance. */
+    public static final Comparator<PendingChange> QUEUE_ORDER = Comparator.comparingLong(PendingChange::getSequence);
+
+    /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
+    static final int MAX_INCONCLUSIVE_BUILDS = 32;
+
+    private final ChangeSpec spec;
+    private final long sequence;
+    private final long acceptedAtMs;
+
+    final List<PendingChange> dependencies = new ArrayList<>();
+    final List<PendingChange> dependents = new ArrayList<>();
+    final List<Build> runningBuilds = new ArrayList<>();
+    final List<Build> cancellingBuilds = new ArrayList<>();
+    final List<Build> conclusiveBuilds = new ArrayList<>();
+    final List<Build> inconclusiveBuilds = new ArrayList<>();
+
+    @Nullable
+    PendingChange pendingParent;
+
+    int fundedBuildCount;
+    boolean urgent;
+    boolean resolved;
+
+    PendingChange(ChangeSpec spec, long sequence, long acceptedAtMs) {
+        this.spec = spec;
+        this.sequence = sequence;
+        this.acceptedAtMs = acceptedAtMs;
+    }
+
+    public ChangeId getId() {
+        return spec.id();
+    }
+
+    public ChangeSpec getSpec() {
+        return spec;
+    }
+
+    /** Returns the index in acceptance order. Every dependency has a smaller one. */
+    public long getSequence() {
+        return sequence;
+    }
+
+    public long getAcceptedAtMs() {
+        return acceptedAtMs;
+    }
+
+    public boolean isUrgent() {
+        return urgent;
+    }
+
+    /** Returns the stack parent while that is pending. It is always one of {@link #getDependencies}. */
+    public @Nullable PendingChange getPendingParent() {
+        return pendingParent;
+    }
+
+    /** Returns the pending stack ancestors in queue order. */
+    public List<PendingChange> getPendingAncestors() {
+        List<PendingChange> ancestors = new ArrayList<>();
+        for (PendingChange ancestor = pendingParent; ancestor != null; ancestor = ancestor.pendingParent) {
+            ancestors.add(ancestor);
+        }
+        Collections.reverse(ancestors);
+        return ancestors;
+    }
+
+    /** Returns the unresolved dependencies in queue order. */
+    public List<PendingChange> getDependencies() {
+        return Collections.unmodifiableList(dependencies);
+    }
+
+    /** Returns the pending changes that depend on this one, in queue order. */
+    public List<PendingChange> getDependents() {
+        return Collections.unmodifiableList(dependents);
+    }
+
+    /** Returns the builds of this head that run and have no cancel request. */
+    public List<Build> getRunningBuilds() {
+        return Collections.unmodifiableList(runningBuilds);
+    }
+
+    /** Returns the builds of this head that passed or failed, in completion order. */
+    public List<Build> getConclusiveBuilds() {
+        return Collections.unmodifiableList(conclusiveBuilds);
+    }
+
+    /** Returns the retained builds of this head in funding order. */
+    public List<BuildRecord> getBuildRecords() {
+        return getBuilds().stream()
+                .map(Build::getRecord)
+                .sorted(Comparator.comparingInt(build -> build.spec().ordinal()))
+                .toList();
+    }
+
+    /** Returns a copy of the retained builds. {@link #addBuild} restores them from this order. */
+    List<Build> getBuilds() {
+        List<Build> builds = new ArrayList<>(runningBuilds);
+        builds.addAll(cancellingBuilds);
+        builds.addAll(conclusiveBuilds);
+        builds.addAll(inconclusiveBuilds);
+        return builds;
+    }
+
+    void addBuild(Build build) {
+        getBuildList(build.getRecord()).add(build);
+        if (inconclusiveBuilds.size() > MAX_INCONCLUSIVE_BUILDS) {
+            inconclusiveBuilds.remove(0);
+        }
+    }
+
+    void removeBuild(Build build) {
+        getBuildList(build.getRecord()).remove(build);
+    }
+
+    private List<Build> getBuildList(BuildRecord build) {
+        BuildResult result = build.result();
+        if (result == null) {
+            return build.state() == BuildState.RUNNING ? runningBuilds : cancellingBuilds;
+        }
+        return result.isConclusive() ? conclusiveBuilds : inconclusiveBuilds;
+    }
+
+    @Override
+    public String toString() {
+        return spec.id().value();
+    }
+}

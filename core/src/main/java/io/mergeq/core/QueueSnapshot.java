@@ -1,0 +1,34 @@
+package io.mergeq.core;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable copy of the replicated state, without the {@link ChangeHistory}.
+ *
+ * @param changes the pending changes in queue order
+ * @param orphanedBuilds the cancelling builds whose heads are final
+ */
+public record QueueSnapshot(
+        boolean initialized,
+        long timeMs,
+        long nextSequence,
+        long nextBuildId,
+        long lastConclusiveResultAtMs,
+        int budget,
+        Map<FinalState, Long> finalCounts,
+        @Nullable LandingPause landingPause,
+        List<WorkerSession> sessions,
+        List<String> drainedWorkers,
+        List<Change> changes,
+        List<BuildRecord> orphanedBuilds) {
+    /** One pending change. The order of {@code builds} is significant. */
+    public record Change(
+            Submission submission,
+            long sequence,
+            long acceptedAtMs,
+            boolean urgent,
+            int fundedBuildCount,
+            List<BuildRecord> builds) {}
+}

@@ -1,0 +1,98 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.CHANGE_FINAL;
+import static io.mergeq.core.Rejection.Reason.UNKNOWN_CHANGE;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable replicated state, shared by the managers of one state machine. */
+final class QueueState implements QueueView {
+    final DependencyGraph graph = new DependencyGraph();
+    final SlotLedger ledger = new SlotLedger();
+    final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
+    final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
+    final ChangeHistory history;
+
+    /** The events of the command being applied. */
+    final List<QueueEvent> events = new ArrayList<>();
+
+    boolean initialized;
+    long timeMs;
+    long nextSequence;
+    long nextBuildId = 1;
+    long lastConclusiveResultAtMs;
+
+    @Nullable
+    LandingPause landingPause;
+
+    QueueState(ChangeHistory history) {
+        this.history = history;
+    }
+
+    @Override
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    @Override
+    public Collection<PendingChange> getPendingChanges() {
+        return graph.getChanges();
+    }
+
+    @Override
+    public @Nullable PendingChange findPendingChange(ChangeId id) {
+        return graph.findChange(id);
+    }
+
+    @Override
+    public SlotLedger getLedger() {
+        return ledger;
+    }
+
+    @Override
+    public long getFinalCount(FinalState state) {
+        return finalCounts.getOrDefault(state, 0L);
+    }
+
+    @Override
+    public @Nullable LandingPause getLandingPause() {
+        return landingPause;
+    }
+
+    @Nullable
+    Submission findSubmission(ChangeId id) {
+        Submission submission = pendingSubmissions.get(id);
+        if (submission != null) {
+            return submission;
+        }
+        FinalChange change = history.findChange(id);
+        return change == null ? null : change.toSubmission();
+    }
+
+    /** Returns the verdict of change {@code id}, or null if the change is pending or unknown. */
+    @Nullable
+    Verdict findVerdict(ChangeId id) {
+        FinalChange change = pendingSubmissions.containsKey(id) ? null : history.findChange(id);
+        return change == null ? null : change.outcome().verdict();
+    }
+
+    PendingChange requirePendingChange(ChangeId id) throws CommandRejectedException {
+        PendingChange change = graph.findChange(id);
+        if (change != null) {
+            return change;
+        }
+        Verdict verdict = findVerdict(id);
+        if (verdict == null) {
+            throw new CommandRejectedException(UNKNOWN_CHANGE, "change " + id + " does not exist");
+        }
+        String stateName = verdict.state().name().toLowerCase(Locale.ROOT);
+        throw new CommandRejectedException(CHANGE_FINAL, "change " + id + " is in the final state " + stateName);
+    }
+}

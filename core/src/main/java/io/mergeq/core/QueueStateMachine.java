@@ -1,0 +1,110 @@
+package io.mergeq.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic merge queue: a command goes in and events come out. It uses no I/O, clock, thread or randomness, and
+ * is confined to one thread.
+ *
+ * <p>Every command is validated against the current state before it mutates anything, so a stale or wrong planner
+ * cannot break a promise. Landing, refutation and the failure of stacked changes need no command of their own: they
+ * happen in the transition that makes them due.
+ */
+public final class QueueStateMachine {
+    private final QueueState state;
+    private final BuildManager builds;
+    private final VerdictManager verdicts;
+    private final SubmissionManager submissions;
+    private final SessionManager sessions;
+    private final ControlManager controls;
+    private final BuildRequestFactory buildRequests;
+
+    /** Creates an empty queue with a budget of 0. */
+    public QueueStateMachine(ChangeHistory history) {
+        this(new QueueState(history));
+    }
+
+    private QueueStateMachine(QueueState state) {
+        this.state = state;
+        this.builds = new BuildManager(state);
+        this.verdicts = new VerdictManager(state, builds);
+        this.submissions = new SubmissionManager(state, verdicts);
+        this.sessions = new SessionManager(state, builds, verdicts);
+        this.controls = new ControlManager(state, verdicts);
+        this.buildRequests = new BuildRequestFactory(state);
+    }
+
+    /** Restores a queue from {@code snapshot} and the {@code history} as it was at that snapshot. */
+    public static QueueStateMachine restoreSnapshot(QueueSnapshot snapshot, ChangeHistory history) {
+        return new QueueStateMachine(SnapshotConverter.restoreState(snapshot, history));
+    }
+
+    public QueueSnapshot createSnapshot() {
+        return SnapshotConverter.createSnapshot(state);
+    }
+
+    public QueueView getView() {
+        return state;
+    }
+
+    /** Returns the submission of a pending or final change. */
+    public @Nullable Submission findSubmission(ChangeId id) {
+        return state.findSubmission(id);
+    }
+
+    /** Returns the executor input of {@code build}. It is the same whenever it is requested while the build runs. */
+    public BuildRequest createBuildRequest(Build build) {
+        return buildRequests.createRequest(build);
+    }
+
+    /** Applies {@code command} at {@code timeMs}, or at the queue's current time if that is later. */
+    public Transition applyCommand(long timeMs, Command command) {
+        state.timeMs = Math.max(state.timeMs, timeMs);
+        try {
+            dispatchCommand(command);
+        } catch (CommandRejectedException exception) {
+            return new Transition(state.timeMs, List.of(), exception.toRejection());
+        }
+        verdicts.evaluateScheduledChanges();
+        List<QueueEvent> events = List.copyOf(state.events);
+        state.events.clear();
+        return new Transition(state.timeMs, events, null);
+    }
+
+    private void dispatchCommand(Command command) throws CommandRejectedException {
+        if (command instanceof Command.FundBuild fund) {
+            builds.fundBuild(fund);
+        } else if (command instanceof Command.FinishBuild finish) {
+            sessions.applyReport(finish);
+        } else if (command instanceof Command.SubmitChange submit) {
+            submissions.submitChange(submit.submission());
+        } else if (command instanceof Command.PreemptBuild preempt) {
+            builds.requestCancel(builds.requireChargedBuild(preempt.build()), CancelReason.PREEMPTED);
+        } else if (command instanceof Command.FailChange fail) {
+            verdicts.failChange(fail);
+        } else if (command instanceof Command.CancelChange cancel) {
+            submissions.cancelChange(cancel);
+        } else if (command instanceof Command.OpenSession open) {
+            sessions.openSession(open);
+        } else if (command instanceof Command.SetSessionSuspected suspicion) {
+            sessions.setSessionSuspected(suspicion.session(), suspicion.suspected());
+        } else if (command instanceof Command.CloseSession close) {
+            sessions.closeSession(close.session());
+        } else if (command instanceof Command.InitializeQueue initialize) {
+            controls.initializeQueue(initialize.budget());
+        } else if (command instanceof Command.SetBudget setBudget) {
+            controls.setBudget(setBudget);
+        } else if (command instanceof Command.PauseLanding pause) {
+            controls.pauseLanding(pause);
+        } else if (command instanceof Command.ResumeLanding resume) {
+            controls.resumeLanding(resume);
+        } else if (command instanceof Command.SetWorkerDrained drain) {
+            controls.setWorkerDrained(drain);
+        } else if (command instanceof Command.SetChangeUrgent urgency) {
+            controls.setChangeUrgent(urgency);
+        } else {
+            throw new IllegalArgumentException("unsupported command " + command);
+        }
+    }
+}

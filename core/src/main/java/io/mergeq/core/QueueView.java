@@ -1,0 +1,25 @@
+package io.mergeq.core;
+
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to the queue without payloads. It is valid only on the thread that applies commands. */
+public interface QueueView {
+    /** Returns the time of the latest command. */
+    long getTimeMs();
+
+    /** Returns the pending changes in queue order. */
+    Collection<PendingChange> getPendingChanges();
+
+    @Nullable
+    PendingChange findPendingChange(ChangeId id);
+
+    /** Returns the budget, the worker sessions and the builds that hold slots. */
+    SlotLedger getLedger();
+
+    /** Returns the number of changes that ended in {@code state}. */
+    long getFinalCount(FinalState state);
+
+    @Nullable
+    LandingPause getLandingPause();
+}

@@ -1,0 +1,161 @@
+package io.mergeq.core;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges and releases slots. A slot is charged only within the budget and only on a session that has one free, is not
+ * suspected and is not drained. Only the state machine mutates the ledger.
+ */
+public final class SlotLedger {
+    private static final Comparator<SessionSlots> MOST_FREE_FIRST = Comparator.<SessionSlots>comparingInt(
+                    slots -> -slots.getFreeCount())
+            .thenComparing(slots -> slots.session.id().value());
+
+    private final Map<BuildId, Build> chargedBuilds = new LinkedHashMap<>();
+    private final Map<SessionId, SessionSlots> sessions = new LinkedHashMap<>();
+    private final NavigableSet<SessionSlots> availableSessions = new TreeSet<>(MOST_FREE_FIRST);
+    private final NavigableSet<String> drainedWorkers = new TreeSet<>();
+    private long availableSlotCount;
+    private int budget;
+
+    SlotLedger() {}
+
+    /** Returns the budget that the operator requested. */
+    public int getBudget() {
+        return budget;
+    }
+
+    /** Returns the bound on charged slots, which exceeds {@link #getBudget} while a lowered budget drains. */
+    public int getEffectiveBudget() {
+        return Math.max(budget, chargedBuilds.size());
+    }
+
+    /** Returns the number of builds that can be funded now, given the budget and the workers. */
+    public int getFreeSlotCount() {
+        return (int) Math.min(getEffectiveBudget() - chargedBuilds.size(), availableSlotCount);
+    }
+
+    /** Returns the running and cancelling builds in funding order. */
+    public Collection<Build> getChargedBuilds() {
+        return Collections.unmodifiableCollection(chargedBuilds.values());
+    }
+
+    public @Nullable Build findChargedBuild(BuildId id) {
+        return chargedBuilds.get(id);
+    }
+
+    /** Returns the running and cancelling builds of one session in funding order. */
+    public List<Build> getSessionBuilds(SessionId id) {
+        SessionSlots slots = sessions.get(id);
+        return slots == null ? List.of() : List.copyOf(slots.builds);
+    }
+
+    public List<WorkerSession> getSessions() {
+        return sessions.values().stream().map(slots -> slots.session).toList();
+    }
+
+    public @Nullable WorkerSession findSession(SessionId id) {
+        SessionSlots slots = sessions.get(id);
+        return slots == null ? null : slots.session;
+    }
+
+    public Set<String> getDrainedWorkers() {
+        return Collections.unmodifiableSet(drainedWorkers);
+    }
+
+    void setBudget(int budget) {
+        this.budget = budget;
+    }
+
+    /** Opens {@code session} or replaces its description. */
+    void putSession(WorkerSession session) {
+        SessionSlots slots = sessions.computeIfAbsent(session.id(), unused -> new SessionSlots(session));
+        updateSession(slots, () -> slots.session = session);
+    }
+
+    void removeSession(SessionId id) {
+        removeFromAvailable(Objects.requireNonNull(sessions.remove(id)));
+    }
+
+    void setWorkerDrained(String workerName, boolean drained) {
+        if (drained) {
+            drainedWorkers.add(workerName);
+        } else {
+            drainedWorkers.remove(workerName);
+        }
+        for (SessionSlots slots : sessions.values()) {
+            removeFromAvailable(slots);
+            addIfAvailable(slots);
+        }
+    }
+
+    /** Returns the available session with the most free slots, outside {@code avoidedWorkers} if there is one. */
+    WorkerSession chooseSession(Set<String> avoidedWorkers) {
+        for (SessionSlots slots : availableSessions) {
+            if (!avoidedWorkers.contains(slots.session.workerName())) {
+                return slots.session;
+            }
+        }
+        return availableSessions.first().session;
+    }
+
+    void chargeSlot(Build build) {
+        chargedBuilds.put(build.getId(), build);
+        SessionSlots slots = getSessionSlots(build);
+        updateSession(slots, () -> slots.builds.add(build));
+    }
+
+    void releaseSlot(Build build) {
+        chargedBuilds.remove(build.getId());
+        SessionSlots slots = getSessionSlots(build);
+        updateSession(slots, () -> slots.builds.remove(build));
+    }
+
+    private SessionSlots getSessionSlots(Build build) {
+        return Objects.requireNonNull(sessions.get(build.getSpec().session()));
+    }
+
+    private void updateSession(SessionSlots slots, Runnable mutation) {
+        removeFromAvailable(slots);
+        mutation.run();
+        addIfAvailable(slots);
+    }
+
+    private void removeFromAvailable(SessionSlots slots) {
+        if (availableSessions.remove(slots)) {
+            availableSlotCount -= slots.getFreeCount();
+        }
+    }
+
+    private void addIfAvailable(SessionSlots slots) {
+        WorkerSession session = slots.session;
+        if (slots.getFreeCount() > 0 && !session.suspected() && !drainedWorkers.contains(session.workerName())) {
+            availableSessions.add(slots);
+            availableSlotCount += slots.getFreeCount();
+        }
+    }
+
+    private static final class SessionSlots {
+        private final Set<Build> builds = new LinkedHashSet<>();
+        private WorkerSession session;
+
+        SessionSlots(WorkerSession session) {
+            this.session = session;
+        }
+
+        int getFreeCount() {
+            return session.slotCount() - builds.size();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.mergeq.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Converts between the mutable state and its snapshot. Dependency edges are recomputed, not stored. */
+final class SnapshotConverter {
+    private SnapshotConverter() {}
+
+    static QueueSnapshot createSnapshot(QueueState state) {
+        List<QueueSnapshot.Change> changes = state.graph.getChanges().stream()
+                .map(change -> new QueueSnapshot.Change(
+                        Objects.requireNonNull(state.pendingSubmissions.get(change.getId())),
+                        change.getSequence(),
+                        change.getAcceptedAtMs(),
+                        change.urgent,
+                        change.fundedBuildCount,
+                        change.getBuilds().stream().map(Build::getRecord).toList()))
+                .toList();
+        List<BuildRecord> orphanedBuilds = state.ledger.getChargedBuilds().stream()
+                .filter(build -> build.getHead().resolved)
+                .map(Build::getRecord)
+                .toList();
+        return new QueueSnapshot(
+                state.initialized,
+                state.timeMs,
+                state.nextSequence,
+                state.nextBuildId,
+                state.lastConclusiveResultAtMs,
+                state.ledger.getBudget(),
+                Map.copyOf(state.finalCounts),
+                state.landingPause,
+                state.ledger.getSessions(),
+                List.copyOf(state.ledger.getDrainedWorkers()),
+                changes,
+                orphanedBuilds);
+    }
+
+    static QueueState restoreState(QueueSnapshot snapshot, ChangeHistory history) {
+        QueueState state = new QueueState(history);
+        state.initialized = snapshot.initialized();
+        state.timeMs = snapshot.timeMs();
+        state.nextSequence = snapshot.nextSequence();
+        state.nextBuildId = snapshot.nextBuildId();
+        state.lastConclusiveResultAtMs = snapshot.lastConclusiveResultAtMs();
+        state.finalCounts.putAll(snapshot.finalCounts());
+        state.landingPause = snapshot.landingPause();
+        state.ledger.setBudget(snapshot.budget());
+        snapshot.drainedWorkers().forEach(name -> state.ledger.setWorkerDrained(name, true));
+        snapshot.sessions().forEach(state.ledger::putSession);
+        List<Build> builds = new ArrayList<>();
+        for (QueueSnapshot.Change change : snapshot.changes()) {
+            builds.addAll(restoreChange(change, state).getBuilds());
+        }
+        for (BuildRecord record : snapshot.orphanedBuilds()) {
+            builds.add(restoreOrphanedBuild(record, history));
+        }
+        builds.stream()
+                .filter(build -> build.getRecord().state() != BuildState.FINISHED)
+                .sorted(Comparator.comparingLong(build -> build.getId().value()))
+                .forEachOrdered(state.ledger::chargeSlot);
+        return state;
+    }
+
+    private static PendingChange restoreChange(QueueSnapshot.Change stored, QueueState state) {
+        PendingChange change = new PendingChange(stored.submission().spec(), stored.sequence(), stored.acceptedAtMs());
+        change.urgent = stored.urgent();
+        change.fundedBuildCount = stored.fundedBuildCount();
+        state.graph.addChange(change);
+        state.pendingSubmissions.put(change.getId(), stored.submission());
+        for (BuildRecord record : stored.builds()) {
+            Set<ChangeId> includedIds = new HashSet<>(record.spec().assumesLanded());
+            List<PendingChange> included = change.dependencies.stream()
+                    .filter(dependency -> includedIds.contains(dependency.getId()))
+                    .toList();
+            change.addBuild(new Build(change, included, record));
+        }
+        return change;
+    }
+
+    private static Build restoreOrphanedBuild(BuildRecord record, ChangeHistory history) {
+        ChangeOutcome outcome =
+                Objects.requireNonNull(history.findChange(record.spec().head())).outcome();
+        PendingChange head = new PendingChange(outcome.spec(), outcome.sequence(), outcome.acceptedAtMs());
+        head.resolved = true;
+        return new Build(head, List.of(), record);
+    }
+}

@@ -1,0 +1,65 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.CONFLICTING_CONTENT;
+import static io.mergeq.core.Rejection.Reason.PERMISSION_DENIED;
+import static io.mergeq.core.Rejection.Reason.UNKNOWN_PARENT;
+
+/** Accepts and withdraws changes, idempotently. */
+final class SubmissionManager {
+    private final QueueState state;
+    private final VerdictManager verdicts;
+
+    SubmissionManager(QueueState state, VerdictManager verdicts) {
+        this.state = state;
+        this.verdicts = verdicts;
+    }
+
+    void submitChange(Submission submission) throws CommandRejectedException {
+        ChangeSpec spec = submission.spec();
+        Submission existing = state.findSubmission(spec.id());
+        if (existing != null) {
+            if (!existing.contentDigest().equals(submission.contentDigest())) {
+                throw new CommandRejectedException(
+                        CONFLICTING_CONTENT, "id " + spec.id() + " was already submitted with different content");
+            }
+            return;
+        }
+        boolean orphaned = false;
+        ChangeId parentId = spec.parent();
+        if (parentId != null) {
+            PendingChange parent = state.graph.findChange(parentId);
+            Verdict parentVerdict = state.findVerdict(parentId);
+            if (parent != null) {
+                // Inheriting the targets makes every pending ancestor a dependency.
+                spec = spec.withAdditionalTargets(parent.getSpec().targets());
+            } else if (parentVerdict != null) {
+                orphaned = parentVerdict.state() != FinalState.LANDED;
+            } else {
+                throw new CommandRejectedException(UNKNOWN_PARENT, "parent " + parentId + " does not exist");
+            }
+        }
+        PendingChange change = new PendingChange(spec, state.nextSequence++, state.timeMs);
+        state.graph.addChange(change);
+        state.pendingSubmissions.put(
+                spec.id(),
+                new Submission(spec, submission.payload(), submission.submitter(), submission.contentDigest()));
+        state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence()));
+        if (orphaned) {
+            verdicts.scheduleOrphanFailure(change);
+        }
+    }
+
+    void cancelChange(Command.CancelChange command) throws CommandRejectedException {
+        ChangeId id = command.change();
+        Submission submission = state.findSubmission(id);
+        if (submission != null
+                && !command.administrator()
+                && !submission.submitter().equals(command.actor())) {
+            throw new CommandRejectedException(
+                    PERMISSION_DENIED, "only the submitter of change " + id + " or an administrator may cancel it");
+        }
+        if (!(state.findVerdict(id) instanceof Verdict.Cancelled)) {
+            verdicts.resolveChange(state.requirePendingChange(id), new Verdict.Cancelled(command.actor()));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.mergeq.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** The final state of a change, with its justification. */
+public sealed interface Verdict {
+    FinalState state();
+
+    /**
+     * The change is on the mainline.
+     *
+     * @param mainlineIndex the number of changes that landed before this one
+     */
+    record Landed(BuildId build, long mainlineIndex) implements Verdict {
+        @Override
+        public FinalState state() {
+            return FinalState.LANDED;
+        }
+    }
+
+    /**
+     * The change was rejected.
+     *
+     * @param conflictsWith the landed change that, by the planner's inference, this one fails together with
+     */
+    record Failed(
+            FailureReason reason,
+            String message,
+            @Nullable BuildId build,
+            @Nullable String target,
+            @Nullable ChangeId conflictsWith)
+            implements Verdict {
+        @Override
+        public FinalState state() {
+            return FinalState.FAILED;
+        }
+    }
+
+    /** The change was withdrawn by {@code actor}. */
+    record Cancelled(String actor) implements Verdict {
+        @Override
+        public FinalState state() {
+            return FinalState.CANCELLED;
+        }
+    }
+}

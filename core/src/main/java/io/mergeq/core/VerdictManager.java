@@ -1,0 +1,115 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Makes changes final, and applies every consequence in the same transition. */
+final class VerdictManager {
+    private final QueueState state;
+    private final BuildManager builds;
+
+    /** The changes whose verdict must be re-evaluated before the transition ends. */
+    private final NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
+
+    /** The worklist entries whose stack parent did not land. */
+    private final Set<PendingChange> orphans = new HashSet<>();
+
+    VerdictManager(QueueState state, BuildManager builds) {
+        this.state = state;
+        this.builds = builds;
+    }
+
+    void failChange(Command.FailChange command) throws CommandRejectedException {
+        PendingChange change = state.requirePendingChange(command.change());
+        Verdict verdict = findBuildFailureVerdict(change, command.conflictsWith());
+        if (verdict == null) {
+            throw new CommandRejectedException(
+                    INSUFFICIENT_EVIDENCE, "change " + change + " has no confirmed failure whose assumptions held");
+        }
+        resolveChange(change, verdict);
+    }
+
+    void scheduleEvaluation(PendingChange change) {
+        worklist.add(change);
+    }
+
+    void scheduleOrphanFailure(PendingChange change) {
+        orphans.add(change);
+        worklist.add(change);
+    }
+
+    /** Resolves, in queue order, every scheduled change whose verdict is due, and then its dependents. */
+    void evaluateScheduledChanges() {
+        for (PendingChange change = worklist.pollFirst(); change != null; change = worklist.pollFirst()) {
+            Verdict verdict = change.resolved ? null : findDueVerdict(change);
+            if (verdict != null) {
+                resolveChange(change, verdict);
+            }
+        }
+    }
+
+    void resolveChange(PendingChange change, Verdict verdict) {
+        int eventIndex = state.events.size();
+        for (Build build : List.copyOf(change.runningBuilds)) {
+            builds.requestCancel(build, CancelReason.HEAD_RESOLVED);
+        }
+        ChangeOutcome outcome = new ChangeOutcome(
+                change.getSpec(),
+                change.getSequence(),
+                change.getAcceptedAtMs(),
+                state.timeMs,
+                verdict,
+                change.getBuildRecords());
+        // The outcome records the cancel requests, but its event precedes theirs because it causes them.
+        state.events.add(eventIndex, new QueueEvent.ChangeResolved(outcome));
+        for (PendingChange dependent : change.dependents) {
+            builds.refuteBuilds(dependent, change, outcome.isLanded());
+            if (dependent.pendingParent == change && !outcome.isLanded()) {
+                scheduleOrphanFailure(dependent);
+            } else if (!dependent.conclusiveBuilds.isEmpty()) {
+                scheduleEvaluation(dependent);
+            }
+        }
+        state.graph.removeChange(change);
+        state.finalCounts.merge(verdict.state(), 1L, Long::sum);
+        Submission submission = Objects.requireNonNull(state.pendingSubmissions.remove(change.getId()));
+        state.history.addChange(
+                new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
+    }
+
+    private @Nullable Verdict findDueVerdict(PendingChange change) {
+        if (orphans.remove(change)) {
+            String message = "stack parent " + change.getSpec().parent() + " did not land";
+            return new Verdict.Failed(FailureReason.PARENT_NOT_LANDED, message, null, null, null);
+        }
+        Build landingBuild = VerdictRules.findLandingBuild(change);
+        if (landingBuild != null) {
+            return state.landingPause == null
+                    ? new Verdict.Landed(landingBuild.getId(), state.getFinalCount(FinalState.LANDED))
+                    : null;
+        }
+        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
+            String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
+            return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
+        }
+        return VerdictRules.hasReachedFailureLimit(change) ? findBuildFailureVerdict(change, null) : null;
+    }
+
+    private static @Nullable Verdict findBuildFailureVerdict(PendingChange change, @Nullable ChangeId conflictsWith) {
+        MatchingFailure failure = VerdictRules.findConfirmedFailure(change);
+        if (failure == null) {
+            return null;
+        }
+        BuildId build = failure.build().getId();
+        String message =
+                "build " + build + " failed" + (failure.target() == null ? "" : " on target " + failure.target());
+        return new Verdict.Failed(FailureReason.BUILD_FAILED, message, build, failure.target(), conflictsWith);
+    }
+}

@@ -1,0 +1,142 @@
+package io.mergeq.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Pure functions that decide whether a pending change may land or fail. */
+public final class VerdictRules {
+    /** After this many matching failures with no pass in between, a change fails without the planner's proposal. */
+    public static final int MAX_MATCHING_FAILURES = 8;
+
+    /** After this many matching builds are lost while other builds complete, a change fails. */
+    static final int MAX_LOST_BUILDS = 8;
+
+    private VerdictRules() {}
+
+    /** Returns a passed build of {@code change} that lands it if its remaining assumptions hold. */
+    public static @Nullable Build findEligiblePass(PendingChange change) {
+        for (Build build : change.conclusiveBuilds) {
+            if (build.getRecord().result() == BuildResult.PASSED && build.isEligibleForLanding()) {
+                return build;
+            }
+        }
+        return null;
+    }
+
+    /** Returns a passed build that assumed exactly the outcomes of the dependencies, once all of them are final. */
+    public static @Nullable Build findLandingBuild(PendingChange change) {
+        return change.dependencies.isEmpty() ? findEligiblePass(change) : null;
+    }
+
+    /** Returns the failed builds of {@code change} whose assumptions held, unless a passed build overrides them. */
+    public static List<MatchingFailure> findMatchingFailures(PendingChange change) {
+        List<MatchingFailure> failures = new ArrayList<>();
+        if (findEligiblePass(change) == null) {
+            for (Build build : change.conclusiveBuilds) {
+                MatchingFailure failure = matchFailure(build);
+                if (failure != null) {
+                    failures.add(failure);
+                }
+            }
+        }
+        return failures;
+    }
+
+    /**
+     * Returns the latest matching failure of {@code change} if a second failure confirms it: another failed build of
+     * this head, or a failed build of a dependent that included the change and does not blame only other targets.
+     */
+    public static @Nullable MatchingFailure findConfirmedFailure(PendingChange change) {
+        List<MatchingFailure> failures = findMatchingFailures(change);
+        for (int index = failures.size() - 1; index >= 0; index--) {
+            if (failures.size() > 1 || isConfirmed(failures.get(index))) {
+                return failures.get(index);
+            }
+        }
+        return null;
+    }
+
+    static boolean hasReachedFailureLimit(PendingChange change) {
+        List<Build> builds = change.conclusiveBuilds;
+        if (builds.size() < MAX_MATCHING_FAILURES) {
+            return false;
+        }
+        int failureCount = 0;
+        for (Build build : builds) {
+            if (build.getRecord().result() == BuildResult.PASSED) {
+                failureCount = 0;
+            } else if (matchFailure(build) != null) {
+                failureCount++;
+            }
+        }
+        return failureCount >= MAX_MATCHING_FAILURES;
+    }
+
+    static boolean hasReachedLossLimit(PendingChange change, SlotLedger ledger) {
+        if (change.inconclusiveBuilds.size() < MAX_LOST_BUILDS
+                || !change.dependencies.isEmpty()
+                || findEligiblePass(change) != null) {
+            return false;
+        }
+        List<String> workerNames = change.inconclusiveBuilds.stream()
+                .filter(VerdictRules::isAttributableLoss)
+                .map(build -> build.getSpec().workerName())
+                .toList();
+        long workerCount = ledger.getSessions().stream()
+                .map(WorkerSession::workerName)
+                .distinct()
+                .count();
+        long requiredWorkerCount = Math.max(2, Math.min(MAX_LOST_BUILDS, workerCount));
+        return workerNames.size() >= MAX_LOST_BUILDS && Set.copyOf(workerNames).size() >= requiredWorkerCount;
+    }
+
+    private static boolean isAttributableLoss(Build build) {
+        BuildCompletion completion = build.getRecord().completion();
+        return completion != null
+                && completion.report().result() == BuildResult.LOST
+                && completion.otherBuildsCompleted()
+                && build.isEligibleForLanding();
+    }
+
+    private static @Nullable MatchingFailure matchFailure(Build build) {
+        BuildRecord record = build.getRecord();
+        if (record.result() != BuildResult.FAILED) {
+            return null;
+        }
+        PendingChange head = build.getHead();
+        for (String target : record.failedTargets()) {
+            if (head.getSpec().listsTarget(target)
+                    && !record.isContradictedOn(target)
+                    && !hasDependencyOn(head, target)) {
+                return new MatchingFailure(build, target);
+            }
+        }
+        return head.dependencies.isEmpty() && !record.isContradicted() ? new MatchingFailure(build, null) : null;
+    }
+
+    private static boolean hasDependencyOn(PendingChange head, String target) {
+        for (PendingChange dependency : head.dependencies) {
+            if (dependency.getSpec().affectsTarget(target)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isConfirmed(MatchingFailure failure) {
+        PendingChange change = failure.build().getHead();
+        Stream<Build> dependentBuilds = change.dependents.stream()
+                .flatMap(dependent -> dependent.conclusiveBuilds.stream())
+                .filter(build -> build.includesDependency(change));
+        return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds)
+                .filter(build -> build != failure.build())
+                .map(Build::getRecord)
+                .anyMatch(record -> record.result() == BuildResult.FAILED
+                        && (failure.target() == null
+                                || record.failedTargets().isEmpty()
+                                || record.failedTargets().contains(failure.target())));
+    }
+}

@@ -1,0 +1,31 @@
+package io.mergeq.planner;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.Transition;
+import java.util.List;
+
+/**
+ * Proposes commands for one queue. It performs no I/O and runs on the thread that applies commands.
+ *
+ * <p>The caller passes every transition to {@link #observeTransition} before it applies the next command. It calls
+ * {@link #planRound} after a batch of transitions and at {@link #getNextRoundAtMs}, but only once every command of the
+ * previous round has been applied, rejected or dropped.
+ */
+public interface Planner {
+    void observeTransition(Transition transition);
+
+    /**
+     * Returns the commands to apply in order: {@code FailChange}, {@code PreemptBuild} and {@code FundBuild}. After a
+     * round that was not empty, another round may have more.
+     */
+    List<Command> planRound(long nowMs);
+
+    /** Returns when a round is due even without a transition, or {@link Long#MAX_VALUE}. */
+    default long getNextRoundAtMs() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the estimated probability that {@code change} lands. It works without any call of {@link #planRound}. */
+    double getLandProbability(PendingChange change);
+}

@@ -1,0 +1,49 @@
+package io.mergeq.planner;
+
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.QueueView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The named planning policies. */
+public enum Policy {
+    /** Funds the likeliest paths under fixed probabilities. */
+    BEST_FIRST("best-first"),
+    /** Assumes that every dependency lands. */
+    SINGLE_PATH("single-path"),
+    /** Builds a change only once its dependencies are final. */
+    NO_SPECULATION("no-speculation");
+
+    public static final Policy DEFAULT = BEST_FIRST;
+
+    /** The number of recent outcomes from which a new planner relearns. */
+    public static final int RECENT_OUTCOME_COUNT = 5_000;
+
+    private final String policyName;
+
+    Policy(String policyName) {
+        this.policyName = policyName;
+    }
+
+    public static Optional<Policy> findByName(String name) {
+        return Arrays.stream(values())
+                .filter(policy -> policy.policyName.equals(name))
+                .findFirst();
+    }
+
+    /**
+     * Creates a planner for {@code queue}, which may already hold changes and builds.
+     *
+     * @param recentOutcomes up to {@link #RECENT_OUTCOME_COUNT} of the latest final changes, oldest first
+     */
+    public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
+        return new QueueOrderPlanner(queue, this != NO_SPECULATION);
+    }
+
+    /** Returns the name that users type. */
+    @Override
+    public String toString() {
+        return policyName;
+    }
+}
