@@ -1,0 +1,42 @@
+package io.mergeq.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.mergeq.protocol.transport.CredentialHeaders;
+import java.security.MessageDigest;
+
+/** Refuses a call on its headers alone, so that no message of an unauthenticated caller is parsed. */
+final class AuthenticationInterceptor implements ServerInterceptor {
+    private final String clusterId;
+    private final byte[] token;
+
+    AuthenticationInterceptor(String clusterId, String token) {
+        this.clusterId = clusterId;
+        this.token = token.getBytes(UTF_8);
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        String callerClusterId = headers.get(CredentialHeaders.CLUSTER_ID);
+        if (!clusterId.equals(callerClusterId)) {
+            return refuseCall(call, "this coordinator is not a member of cluster " + callerClusterId);
+        }
+        String callerToken = headers.get(CredentialHeaders.TOKEN);
+        if (callerToken == null || !MessageDigest.isEqual(callerToken.getBytes(UTF_8), token)) {
+            return refuseCall(
+                    call, "invalid token for " + call.getMethodDescriptor().getServiceName());
+        }
+        return next.startCall(call, headers);
+    }
+
+    private static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, String description) {
+        call.close(Status.UNAUTHENTICATED.withDescription(description), new Metadata());
+        return new ServerCall.Listener<>() {};
+    }
+}

@@ -1,0 +1,14 @@
+package io.mergeq.replication;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry that a quorum has on disk.
+ *
+ * @param index increases strictly, with gaps where Raft appended entries of its own
+ * @param context what {@link ReplicatedLog#propose} was given; null on other nodes, during replay, and if the proposal
+ *     has already failed with an unknown outcome
+ */
+public record CommittedEntry<C>(
+        long index, long term, ByteString data, @Nullable C context) {}

@@ -1,0 +1,35 @@
+package io.mergeq.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onFatalError}. An exception from any
+ * method but {@link #saveSnapshot} is fatal.
+ *
+ * <p>The state machine must start empty in every process: it receives the latest snapshot, if one exists, and then every
+ * later entry.
+ */
+public interface LogStateMachine<C> {
+    /** Applies {@code entries} in order. Their effects must be visible to readers when this returns. */
+    void applyEntries(List<CommittedEntry<C>> entries);
+
+    /** This node leads in {@code term}, and every entry of earlier terms has been applied. */
+    void onLeaderStart(long term);
+
+    /** This node no longer leads. Follows each {@link #onLeaderStart} at most once. */
+    void onLeaderStop();
+
+    /**
+     * Writes the current state into the empty {@code directory}; subdirectories and hard links are allowed. The files
+     * must not change afterwards. The log computes their checksums and syncs them on another thread.
+     */
+    void saveSnapshot(Path directory) throws IOException;
+
+    /** Replaces the state with the verified snapshot in {@code directory}, which is read-only and deleted later. */
+    void loadSnapshot(Path directory) throws IOException;
+
+    /** The node can no longer take part in the cluster, and its process should exit. Called at most once. */
+    void onFatalError(Throwable cause);
+}

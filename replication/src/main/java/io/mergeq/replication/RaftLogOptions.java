@@ -1,0 +1,19 @@
+package io.mergeq.replication;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Storage and timing of a Raft node.
+ *
+ * @param directory holds the log, the vote and the snapshots; created if absent
+ * @param snapshotInterval the longest time between snapshots while entries are applied
+ * @param snapshotEntryCount the number of applied entries that triggers a snapshot earlier
+ */
+public record RaftLogOptions(
+        Path directory, Duration electionTimeout, Duration snapshotInterval, int snapshotEntryCount) {
+    /** Returns the production settings. */
+    public static RaftLogOptions createDefault(Path directory) {
+        return new RaftLogOptions(directory, Duration.ofMillis(600), Duration.ofMinutes(10), 20_000);
+    }
+}

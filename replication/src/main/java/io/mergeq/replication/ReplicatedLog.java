@@ -1,0 +1,37 @@
+package io.mergeq.replication;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's view of a log that a quorum keeps on disk. Methods are thread-safe and do not wait for other nodes. Futures
+ * complete on internal threads, which must not be blocked, and fail with a {@link ReplicationException}.
+ *
+ * @param <C> the local context that a proposer attaches to an entry and receives back in {@link CommittedEntry}
+ */
+public interface ReplicatedLog<C> extends AutoCloseable {
+    /** The largest entry that {@link #propose} accepts. */
+    int MAX_ENTRY_BYTES = 32 << 20;
+
+    /**
+     * Appends {@code data} if this node leads in {@code expectedTerm}. Entries are appended in the order of the calls.
+     *
+     * @return the entry's index, once the entry is committed and the local state machine has applied it
+     */
+    CompletableFuture<Long> propose(long expectedTerm, byte[] data, C context);
+
+    /** Completes, on any node, once the local state machine has applied every entry committed before this call. */
+    CompletableFuture<Void> awaitReadBarrier();
+
+    /** Completes once a quorum has confirmed, after this call, that this node leads in {@code term}. */
+    CompletableFuture<Void> confirmLeadership(long term);
+
+    /** Returns the id of the node that this one believes to lead, which may be its own. */
+    Optional<String> findLeaderId();
+
+    ReplicationStatus getStatus();
+
+    /** Stops the node. The state machine receives no call after this returns. */
+    @Override
+    void close();
+}
