@@ -1,0 +1,45 @@
+package io.mergeq.cli;
+
+import io.mergeq.config.ClientConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --config} option of commands that call the HTTP API. */
+public final class ClientOptions {
+    /** The name of the administrator's client configuration in a cluster's directory. */
+    public static final String CONFIG_FILE_NAME = "client.yaml";
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "Client configuration. Default: MERGEQ_CONFIG, else that of the local cluster.")
+    private @Nullable Path configFile;
+
+    public ClientConfig loadConfig() {
+        return ClientConfig.load(findConfigFile());
+    }
+
+    /** Returns the directory of the local cluster: {@code .mergeq} in the checkout, or else in the user's home directory. */
+    public static Path getDefaultClusterDirectory() {
+        return Path.of(System.getProperty("mergeq.checkout", System.getProperty("user.home")), ".mergeq");
+    }
+
+    private Path findConfigFile() {
+        if (configFile != null) {
+            return configFile;
+        }
+        String environmentValue = System.getenv("MERGEQ_CONFIG");
+        if (environmentValue != null && !environmentValue.isEmpty()) {
+            return Path.of(environmentValue);
+        }
+        Path localFile = getDefaultClusterDirectory().resolve(CONFIG_FILE_NAME);
+        if (!Files.exists(localFile)) {
+            throw new CommandException(
+                    ExitStatus.UNAVAILABLE,
+                    "no local cluster: run 'mergeq cluster up', or name a client configuration with --config or MERGEQ_CONFIG");
+        }
+        return localFile;
+    }
+}

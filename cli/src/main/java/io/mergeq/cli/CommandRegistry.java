@@ -1,0 +1,35 @@
+package io.mergeq.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import picocli.CommandLine;
+
+/** The top-level commands. Classes are named as text, so that running one command loads no other. */
+final class CommandRegistry {
+    /** Maps a command's name to its class, relative to this package, in the order that help lists them. */
+    private static final Map<String, String> CLASS_NAMES = new LinkedHashMap<>();
+
+    static {
+        // Clusters and nodes
+
+        // Clients
+
+        // Simulation
+    }
+
+    private CommandRegistry() {}
+
+    /** Adds the command called {@code name} to {@code root}, or every command if there is none, for help and suggestions. */
+    static void addCommands(CommandLine root, String name) {
+        for (String selected : CLASS_NAMES.containsKey(name) ? Set.of(name) : CLASS_NAMES.keySet()) {
+            String className = CommandRegistry.class.getPackageName() + "." + CLASS_NAMES.get(selected);
+            try {
+                root.addSubcommand(selected, Class.forName(className));
+            } catch (ClassNotFoundException e) {
+                throw new IllegalStateException(
+                        "command '" + selected + "' is registered with the missing class " + className, e);
+            }
+        }
+    }
+}

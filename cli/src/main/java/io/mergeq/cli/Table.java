@@ -1,0 +1,53 @@
+package io.mergeq.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A text table with left-aligned columns. */
+public final class Table {
+    private static final String COLUMN_SEPARATOR = "  ";
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+    private final List<List<String>> rows = new ArrayList<>();
+    private final int[] columnWidths;
+
+    public Table(String... headers) {
+        columnWidths = new int[headers.length];
+        addRow((Object[]) headers);
+    }
+
+    /** Adds one cell per column. Null prints as "-", and control characters as spaces, so that no cell can drive the terminal. */
+    public Table addRow(@Nullable Object... cells) {
+        if (cells.length != columnWidths.length) {
+            throw new IllegalArgumentException("expected " + columnWidths.length + " cells, but got " + cells.length);
+        }
+        List<String> row = new ArrayList<>();
+        for (int column = 0; column < cells.length; column++) {
+            String text = CONTROL_CHARACTER
+                    .matcher(Objects.toString(cells[column], "-"))
+                    .replaceAll(" ");
+            columnWidths[column] = Math.max(columnWidths[column], text.length());
+            row.add(text);
+        }
+        rows.add(row);
+        return this;
+    }
+
+    public void print(PrintWriter writer) {
+        for (List<String> row : rows) {
+            StringBuilder line = new StringBuilder();
+            for (int column = 0; column < row.size(); column++) {
+                String text = row.get(column);
+                line.append(text)
+                        .append(" ".repeat(columnWidths[column] - text.length()))
+                        .append(COLUMN_SEPARATOR);
+            }
+            writer.append(line.toString().stripTrailing()).append(System.lineSeparator());
+        }
+        writer.flush();
+    }
+}

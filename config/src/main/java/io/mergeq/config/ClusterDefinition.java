@@ -1,0 +1,120 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The identity, addresses and fresh credentials of a new cluster, from which each node's configuration is derived.
+ *
+ * @param serverTls the TLS material of each peer, in order; empty for a plaintext cluster on loopback
+ */
+public record ClusterDefinition(
+        String clusterId,
+        List<Peer> peers,
+        int budget,
+        Optional<String> policy,
+        Token peerToken,
+        Token workerToken,
+        Token administratorToken,
+        List<ServerTls> serverTls) {
+    public static final String ADMINISTRATOR_NAME = "admin";
+    public static final int PORTS_PER_COORDINATOR = 2;
+
+    private static final String ALL_INTERFACES = "0.0.0.0";
+
+    /**
+     * Defines a cluster with one coordinator for each element of {@code hosts}. A coordinator serves HTTP on {@code basePort}
+     * and gRPC on the next port; further coordinators on the same host take the following pairs.
+     */
+    public static ClusterDefinition create(List<String> hosts, int basePort, int budget, Optional<String> policy) {
+        List<Peer> peers = new ArrayList<>();
+        Map<String, Integer> countsByHost = new HashMap<>();
+        for (String host : hosts) {
+            int httpPort = basePort + PORTS_PER_COORDINATOR * (countsByHost.merge(host, 1, Integer::sum) - 1);
+            peers.add(new Peer(
+                    "coordinator-" + (peers.size() + 1),
+                    new HostPort(host, httpPort + 1),
+                    new HostPort(host, httpPort)));
+        }
+        return new ClusterDefinition(
+                UUID.randomUUID().toString(),
+                List.copyOf(peers),
+                budget,
+                policy,
+                Token.generate(),
+                Token.generate(),
+                Token.generate(),
+                List.of());
+    }
+
+    public static ClusterDefinition createOnFreePorts(int coordinatorCount, int budget) {
+        return create(
+                Collections.nCopies(coordinatorCount, HostPort.LOOPBACK_HOST),
+                LoopbackPorts.findFreeRange(PORTS_PER_COORDINATOR * coordinatorCount),
+                budget,
+                Optional.empty());
+    }
+
+    /** Generates a certificate authority, and writes each peer's TLS material to {@code directory/PEER_ID}. */
+    public ClusterDefinition withTls(Path directory) throws IOException {
+        CertificateAuthority authority = new CertificateAuthority();
+        List<ServerTls> issued = new ArrayList<>();
+        for (Peer peer : peers) {
+            issued.add(authority.writeServerTls(
+                    directory.resolve(peer.id()), peer.grpcAddress().host()));
+        }
+        return new ClusterDefinition(
+                clusterId, peers, budget, policy, peerToken, workerToken, administratorToken, List.copyOf(issued));
+    }
+
+    /** Returns the configuration of the peer at the zero-based {@code index}. */
+    public CoordinatorConfig createCoordinatorConfig(int index, Path dataDirectory) {
+        Peer self = peers.get(index);
+        String host = self.grpcAddress().host();
+        User administrator = new User(ADMINISTRATOR_NAME, Role.ADMINISTRATOR, administratorToken.computeHash());
+        return new CoordinatorConfig(
+                clusterId,
+                self.id(),
+                peers,
+                HostPort.isLoopback(host) ? host : ALL_INTERFACES,
+                dataDirectory,
+                budget,
+                policy,
+                Timings.DEFAULT,
+                Limits.DEFAULT,
+                new Credentials(peerToken, workerToken.computeHash(), UserDirectory.of(List.of(administrator))),
+                serverTls.isEmpty() ? Optional.empty() : Optional.of(serverTls.get(index)));
+    }
+
+    public WorkerConfig createWorkerConfig(String name, int slots, Path dataDirectory) {
+        return new WorkerConfig(
+                clusterId,
+                name,
+                slots,
+                peers.stream().map(Peer::grpcAddress).toList(),
+                dataDirectory,
+                workerToken,
+                findClientTls());
+    }
+
+    /** Returns the configuration of the user {@value #ADMINISTRATOR_NAME}. */
+    public ClientConfig createClientConfig() {
+        return new ClientConfig(
+                peers.stream()
+                        .map(peer -> peer.getHttpUrl(!serverTls.isEmpty()))
+                        .toList(),
+                administratorToken,
+                findClientTls());
+    }
+
+    private Optional<ClientTls> findClientTls() {
+        return serverTls.stream().findFirst().map(ServerTls::trust);
+    }
+}

@@ -1,0 +1,138 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One coordinator's configuration.
+ *
+ * @param peers every coordinator of the cluster, including this one
+ * @param listenHost the interface to bind; the ports are those of {@link #getSelf}
+ * @param budget the build budget of a new cluster; afterwards the budget is replicated state
+ * @param policy the name of the planning policy; empty selects the default policy
+ * @param tls if present, both HTTP and gRPC use TLS
+ */
+public record CoordinatorConfig(
+        String clusterId,
+        String nodeId,
+        List<Peer> peers,
+        String listenHost,
+        Path dataDirectory,
+        int budget,
+        Optional<String> policy,
+        Timings timings,
+        Limits limits,
+        Credentials credentials,
+        Optional<ServerTls> tls) {
+    public static final int DEFAULT_BUDGET = 800;
+
+    /** The supported numbers of coordinators. */
+    public static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 5);
+
+    private static final String FORMAT = "mergeq-coordinator/1";
+
+    public CoordinatorConfig {
+        peers = List.copyOf(peers);
+    }
+
+    public static CoordinatorConfig load(Path file) {
+        return load(file, Function.identity());
+    }
+
+    /** Loads {@code file}; {@code policyParser} throws {@link IllegalArgumentException} for an unknown policy name. */
+    public static CoordinatorConfig load(Path file, Function<String, String> policyParser) {
+        return YamlSection.readFile(file, FORMAT, section -> read(section, policyParser));
+    }
+
+    private static CoordinatorConfig read(YamlSection section, Function<String, String> policyParser) {
+        CoordinatorConfig config = new CoordinatorConfig(
+                section.require("cluster_id", Values::parseName),
+                section.require("node_id", Values::parseName),
+                section.requireSections("peers", Peer::read),
+                section.find("listen_host", Function.identity()).orElse(HostPort.LOOPBACK_HOST),
+                section.requirePath("data_directory"),
+                section.find("budget", Values::parsePositiveInt).orElse(DEFAULT_BUDGET),
+                section.find("policy", policyParser),
+                section.findSection("timings", Timings::read).orElse(Timings.DEFAULT),
+                section.findSection("limits", Limits::read).orElse(Limits.DEFAULT),
+                section.requireSection("credentials", Credentials::read),
+                section.findSection("tls", ServerTls::read));
+        config.validate(section);
+        return config;
+    }
+
+    private void validate(YamlSection section) {
+        List<String> ids = peers.stream().map(Peer::id).toList();
+        List<HostPort> addresses = peers.stream()
+                .flatMap(peer -> Stream.of(peer.grpcAddress(), peer.httpAddress()))
+                .toList();
+        if (!CLUSTER_SIZES.contains(peers.size())) {
+            throw section.createFieldError(
+                    "peers", "the peer count must be one of " + CLUSTER_SIZES + ", but was " + peers.size());
+        }
+        if (Set.copyOf(ids).size() < ids.size() || Set.copyOf(addresses).size() < addresses.size()) {
+            throw section.createFieldError(
+                    "peers", "ids and addresses must be unique, but were " + ids + " and " + addresses);
+        }
+        if (!ids.contains(nodeId)) {
+            throw section.createFieldError("node_id", "must be one of the peers " + ids + ", but was '" + nodeId + "'");
+        }
+        if (tls.isEmpty()) {
+            PlaintextCheck.requireLoopback(
+                    section,
+                    Stream.concat(Stream.of(listenHost), addresses.stream().map(HostPort::host)));
+        }
+    }
+
+    /** Writes this configuration to {@code file}, and its users to {@value UsersFile#FILE_NAME} beside it. */
+    public void save(Path file) throws IOException {
+        Path usersFile = file.resolveSibling(UsersFile.FILE_NAME);
+        UsersFile.save(usersFile, credentials.users().getUsersByTokenHash().values());
+        new YamlDocument()
+                .put("format", FORMAT)
+                .put("cluster_id", clusterId)
+                .put("node_id", nodeId)
+                .put("peers", peers.stream().map(Peer::toYaml).toList())
+                .put("listen_host", listenHost)
+                .put("data_directory", dataDirectory)
+                .put("budget", budget)
+                .putIfPresent("policy", policy)
+                .put("timings", timings.toYaml())
+                .put("limits", limits.toYaml())
+                .put("credentials", credentials.toYaml(usersFile))
+                .putIfPresent("tls", tls.map(ServerTls::toYaml))
+                .write(file);
+    }
+
+    public Peer getSelf() {
+        return peers.stream()
+                .filter(peer -> peer.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public URI getHttpUrl(Peer peer) {
+        return peer.getHttpUrl(tls.isPresent());
+    }
+
+    public CoordinatorConfig withDataDirectory(Path dataDirectory) {
+        return new CoordinatorConfig(
+                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+    }
+
+    public CoordinatorConfig withTimings(Timings timings) {
+        return new CoordinatorConfig(
+                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+    }
+
+    public CoordinatorConfig withLimits(Limits limits) {
+        return new CoordinatorConfig(
+                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+    }
+}

@@ -1,0 +1,20 @@
+package io.mergeq.config;
+
+/** The sizes past which a coordinator refuses a request. */
+public record Limits(int maxRequestBytes, int maxTargetsPerChange, int maxPendingChanges) {
+    public static final Limits DEFAULT = new Limits(4 << 20, 20_000, 20_000);
+
+    static Limits read(YamlSection section) {
+        return new Limits(
+                section.find("max_request_bytes", Values::parsePositiveInt).orElse(DEFAULT.maxRequestBytes),
+                section.find("max_targets_per_change", Values::parsePositiveInt).orElse(DEFAULT.maxTargetsPerChange),
+                section.find("max_pending_changes", Values::parsePositiveInt).orElse(DEFAULT.maxPendingChanges));
+    }
+
+    YamlDocument toYaml() {
+        return new YamlDocument()
+                .put("max_request_bytes", maxRequestBytes)
+                .put("max_targets_per_change", maxTargetsPerChange)
+                .put("max_pending_changes", maxPendingChanges);
+    }
+}

@@ -1,0 +1,26 @@
+package io.mergeq.config;
+
+import java.net.URI;
+
+/**
+ * One coordinator, as other machines reach it.
+ *
+ * @param grpcAddress serves the other coordinators and the workers
+ * @param httpAddress serves clients
+ */
+public record Peer(String id, HostPort grpcAddress, HostPort httpAddress) {
+    static Peer read(YamlSection section) {
+        return new Peer(
+                section.require("id", Values::parseName),
+                section.require("grpc_address", HostPort::parse),
+                section.require("http_address", HostPort::parse));
+    }
+
+    YamlDocument toYaml() {
+        return new YamlDocument().put("id", id).put("grpc_address", grpcAddress).put("http_address", httpAddress);
+    }
+
+    URI getHttpUrl(boolean usesTls) {
+        return URI.create((usesTls ? "https://" : "http://") + httpAddress);
+    }
+}

@@ -1,0 +1,72 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A file of users that is reloaded when it changes. An invalid edit is logged and leaves the previous users in force. */
+public final class UsersFile implements UserDirectory {
+    /** The name of the users file that is generated beside a coordinator's configuration. */
+    public static final String FILE_NAME = "users.yaml";
+
+    private static final String FORMAT = "mergeq-users/1";
+    private static final Logger LOG = LoggerFactory.getLogger(UsersFile.class);
+
+    private record Version(long modifiedAtMs, long sizeBytes) {}
+
+    private final Path file;
+    private Version version;
+    private UserDirectory users;
+
+    UsersFile(Path file) {
+        this.file = file;
+        this.version = readVersion(file);
+        this.users = readUsers(file);
+    }
+
+    /** Returns the users in {@code file}, in no particular order. */
+    public static List<User> load(Path file) {
+        return List.copyOf(readUsers(file).getUsersByTokenHash().values());
+    }
+
+    public static void save(Path file, Collection<User> users) throws IOException {
+        new YamlDocument()
+                .put("format", FORMAT)
+                .put(
+                        "users",
+                        users.stream()
+                                .sorted(Comparator.comparing(User::name))
+                                .map(User::toYaml)
+                                .toList())
+                .write(file);
+    }
+
+    @Override
+    public synchronized Map<TokenHash, User> getUsersByTokenHash() {
+        Version current = readVersion(file);
+        if (!current.equals(version)) {
+            version = current;
+            try {
+                users = readUsers(file);
+                LOG.info("Reloaded {}", file);
+            } catch (ConfigException e) {
+                LOG.error("Keeping the previous users: {}", e.getMessage());
+            }
+        }
+        return users.getUsersByTokenHash();
+    }
+
+    private static Version readVersion(Path file) {
+        return new Version(file.toFile().lastModified(), file.toFile().length());
+    }
+
+    private static UserDirectory readUsers(Path file) {
+        return YamlSection.readFile(
+                file, FORMAT, section -> UserDirectory.of(section.requireSections("users", User::read)));
+    }
+}

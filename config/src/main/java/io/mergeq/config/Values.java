@@ -1,0 +1,50 @@
+package io.mergeq.config;
+
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parsers of scalar values, shared by files and flags. Each throws {@link IllegalArgumentException} on bad input. */
+public final class Values {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
+    private static final Pattern COUNT = Pattern.compile("\\d{1,9}");
+    private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,8})(ms|s|m|h)");
+
+    private Values() {}
+
+    /** Parses the name of a cluster, node or user. A valid name is safe as a file name and as a header value. */
+    public static String parseName(String text) {
+        if (!NAME.matcher(text).matches()) {
+            throw new IllegalArgumentException(
+                    "must be 1 to 128 letters, digits or characters of '._@-', starting with a letter or digit, but was '"
+                            + text + "'");
+        }
+        return text;
+    }
+
+    public static int parsePositiveInt(String text) {
+        if (!COUNT.matcher(text).matches() || Integer.parseInt(text) == 0) {
+            throw new IllegalArgumentException("must be an integer from 1 to 999999999, but was '" + text + "'");
+        }
+        return Integer.parseInt(text);
+    }
+
+    public static Duration parseDuration(String text) {
+        Matcher matcher = DURATION.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException(
+                    "must be a positive duration such as 500ms, 10s, 5m or 1h, but was '" + text + "'");
+        }
+        long amount = Long.parseLong(matcher.group(1));
+        return switch (matcher.group(2)) {
+            case "ms" -> Duration.ofMillis(amount);
+            case "s" -> Duration.ofSeconds(amount);
+            case "m" -> Duration.ofMinutes(amount);
+            default -> Duration.ofHours(amount);
+        };
+    }
+
+    static String formatDuration(Duration duration) {
+        return duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
+    }
+}

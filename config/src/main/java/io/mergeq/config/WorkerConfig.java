@@ -1,0 +1,93 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One worker's configuration.
+ *
+ * @param name unique among the cluster's workers
+ * @param slots the maximum number of builds that this worker runs at once
+ * @param coordinators the gRPC address of every coordinator
+ */
+public record WorkerConfig(
+        String clusterId,
+        String name,
+        int slots,
+        List<HostPort> coordinators,
+        Path dataDirectory,
+        Token token,
+        Optional<ClientTls> tls) {
+    private static final String FORMAT = "mergeq-worker/1";
+
+    public WorkerConfig {
+        coordinators = List.copyOf(coordinators);
+    }
+
+    public static WorkerConfig load(Path file) {
+        return load(file, Optional.empty());
+    }
+
+    /** Loads {@code file}. The worker's name is {@code nameOverride}, else the file's {@code name}, else the host name. */
+    public static WorkerConfig load(Path file, Optional<String> nameOverride) {
+        return YamlSection.readFile(file, FORMAT, section -> read(section, nameOverride));
+    }
+
+    private static WorkerConfig read(YamlSection section, Optional<String> nameOverride) {
+        Optional<String> name = section.find("name", Values::parseName);
+        WorkerConfig config = new WorkerConfig(
+                section.require("cluster_id", Values::parseName),
+                nameOverride.or(() -> name).orElseGet(() -> getHostName(section)),
+                section.require("slots", Values::parsePositiveInt),
+                section.requireList("coordinators", HostPort::parse),
+                section.requirePath("data_directory"),
+                section.require("token", Token::parse),
+                section.findSection("tls", ClientTls::read));
+        if (config.tls.isEmpty()) {
+            PlaintextCheck.requireLoopback(section, config.coordinators.stream().map(HostPort::host));
+        }
+        return config;
+    }
+
+    private static String getHostName(YamlSection section) {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException e) {
+            throw section.createFieldError(
+                    "name", "is required, because the host name does not resolve: " + e.getMessage());
+        }
+    }
+
+    public void save(Path file) throws IOException {
+        toYaml(Optional.of(name)).write(file);
+    }
+
+    /** Writes this configuration without its name, so that many machines can use copies of one file. */
+    public void saveWithoutName(Path file) throws IOException {
+        toYaml(Optional.empty()).write(file);
+    }
+
+    private YamlDocument toYaml(Optional<String> savedName) {
+        return new YamlDocument()
+                .put("format", FORMAT)
+                .put("cluster_id", clusterId)
+                .putIfPresent("name", savedName)
+                .put("slots", slots)
+                .put("coordinators", coordinators)
+                .put("data_directory", dataDirectory)
+                .put("token", token.value())
+                .putIfPresent("tls", tls.map(ClientTls::toYaml));
+    }
+
+    public WorkerConfig withSlots(int slots) {
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+    }
+
+    public WorkerConfig withDataDirectory(Path dataDirectory) {
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+    }
+}

@@ -1,0 +1,51 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.yaml.snakeyaml.Yaml;
+
+/** An ordered YAML mapping to write. Paths below the file's directory are written relative to it, so that it can be moved. */
+final class YamlDocument {
+    private final Map<String, Object> fields = new LinkedHashMap<>();
+
+    YamlDocument put(String key, Object value) {
+        fields.put(key, value);
+        return this;
+    }
+
+    YamlDocument putIfPresent(String key, Optional<?> value) {
+        value.ifPresent(present -> fields.put(key, present));
+        return this;
+    }
+
+    void write(Path file) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling("").normalize();
+        PrivateFiles.write(file, new Yaml().dumpAsMap(convertValue(this, directory)));
+    }
+
+    private static Object convertValue(Object value, Path directory) {
+        if (value instanceof YamlDocument document) {
+            Map<String, Object> converted = new LinkedHashMap<>(document.fields);
+            converted.replaceAll((key, field) -> convertValue(field, directory));
+            return converted;
+        }
+        if (value instanceof List<?> list) {
+            return list.stream()
+                    .map(element -> convertValue(element, directory))
+                    .toList();
+        }
+        if (value instanceof Path path) {
+            Path absolute = path.toAbsolutePath().normalize();
+            return absolute.startsWith(directory) ? "./" + directory.relativize(absolute) : absolute.toString();
+        }
+        if (value instanceof Duration duration) {
+            return Values.formatDuration(duration);
+        }
+        return value instanceof Integer ? value : value.toString();
+    }
+}

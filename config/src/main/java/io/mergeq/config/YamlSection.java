@@ -1,0 +1,168 @@
+package io.mergeq.config;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/**
+ * Reads the fields of one YAML mapping. A missing, repeated, unknown or invalid field becomes a {@link ConfigException}
+ * with the file, line and field; so does an {@link IllegalArgumentException} from a parser or section reader.
+ */
+final class YamlSection {
+    private final Path file;
+    private final String prefix;
+    private final Node node;
+    private final Map<String, NodeTuple> fields = new LinkedHashMap<>();
+    private final Set<String> knownFields = new LinkedHashSet<>();
+
+    private YamlSection(Path file, String name, Node node) {
+        this.file = file;
+        this.prefix = name.isEmpty() ? "" : name + ".";
+        this.node = node;
+        if (!(node instanceof MappingNode mapping)) {
+            throw createError(node, name, "must be a mapping of fields to values");
+        }
+        for (NodeTuple field : mapping.getValue()) {
+            String key = parseScalar(field.getKeyNode(), "<field name>", Function.identity());
+            if (fields.put(key, field) != null) {
+                throw createError(field.getKeyNode(), prefix + key, "is set more than once");
+            }
+        }
+    }
+
+    /** Reads {@code file}, whose {@code format} field must equal {@code format}. */
+    static <T> T readFile(Path file, String format, Function<YamlSection, T> reader) {
+        return new YamlSection(file, "", parseFile(file)).read("", section -> {
+            String actual = section.require("format", Function.identity());
+            if (!actual.equals(format)) {
+                throw section.createFieldError("format", "must be '" + format + "', but was '" + actual + "'");
+            }
+            return reader.apply(section);
+        });
+    }
+
+    private static Node parseFile(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            Node root = new Yaml().compose(new UnicodeReader(input));
+            if (root == null) {
+                throw new ConfigException(file + ": the file is empty");
+            }
+            return root;
+        } catch (MarkedYAMLException e) {
+            throw new ConfigException(
+                    file + ":" + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
+        } catch (YAMLException e) {
+            throw new ConfigException(file + ": invalid YAML: " + e.getMessage(), e);
+        } catch (IOException e) {
+            throw ConfigException.forUnreadableFile(file, e);
+        }
+    }
+
+    <T> Optional<T> find(String key, Function<String, T> parser) {
+        return findNode(key).map(value -> parseScalar(value, key, parser));
+    }
+
+    <T> T require(String key, Function<String, T> parser) {
+        return parseScalar(requireNode(key), key, parser);
+    }
+
+    /** Returns a path field, resolved against the directory of the file. */
+    Path requirePath(String key) {
+        return require(key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
+    }
+
+    <T> List<T> requireList(String key, Function<String, T> parser) {
+        return requireElements(key).stream()
+                .map(element -> parseScalar(element, key, parser))
+                .toList();
+    }
+
+    <T> Optional<T> findSection(String key, Function<YamlSection, T> reader) {
+        return findNode(key).map(value -> readSection(value, key, reader));
+    }
+
+    <T> T requireSection(String key, Function<YamlSection, T> reader) {
+        return readSection(requireNode(key), key, reader);
+    }
+
+    <T> List<T> requireSections(String key, Function<YamlSection, T> reader) {
+        return requireElements(key).stream()
+                .map(element -> readSection(element, key, reader))
+                .toList();
+    }
+
+    /** Creates an error at the line of {@code key}, or at the start of this section if the field is absent. */
+    ConfigException createFieldError(String key, String problem) {
+        NodeTuple field = fields.get(key);
+        return createError(field == null ? node : field.getKeyNode(), prefix + key, problem);
+    }
+
+    private <T> T readSection(Node value, String key, Function<YamlSection, T> reader) {
+        return new YamlSection(file, prefix + key, value).read(prefix + key, reader);
+    }
+
+    private <T> T read(String name, Function<YamlSection, T> reader) {
+        T result = locateErrors(node, name, () -> reader.apply(this));
+        for (String key : fields.keySet()) {
+            if (!knownFields.contains(key)) {
+                throw createFieldError(key, "unknown field; expected one of " + String.join(", ", knownFields));
+            }
+        }
+        return result;
+    }
+
+    private Optional<Node> findNode(String key) {
+        knownFields.add(key);
+        return Optional.ofNullable(fields.get(key)).map(NodeTuple::getValueNode);
+    }
+
+    private Node requireNode(String key) {
+        return findNode(key).orElseThrow(() -> createFieldError(key, "is required"));
+    }
+
+    private List<Node> requireElements(String key) {
+        if (requireNode(key) instanceof SequenceNode sequence
+                && !sequence.getValue().isEmpty()) {
+            return sequence.getValue();
+        }
+        throw createFieldError(key, "must be a list with at least one element");
+    }
+
+    private <T> T parseScalar(Node value, String key, Function<String, T> parser) {
+        if (value instanceof ScalarNode scalar && !scalar.getValue().isEmpty()) {
+            return locateErrors(value, prefix + key, () -> parser.apply(scalar.getValue()));
+        }
+        throw createError(value, prefix + key, "must be a single non-empty value");
+    }
+
+    private <T> T locateErrors(Node location, String name, Supplier<T> conversion) {
+        try {
+            return conversion.get();
+        } catch (IllegalArgumentException e) {
+            throw createError(location, name, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private ConfigException createError(Node location, String name, String problem) {
+        int line = location.getStartMark().getLine() + 1;
+        return new ConfigException(file + ":" + line + ": " + (name.isEmpty() ? "" : name + ": ") + problem);
+    }
+}
