@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,0 +1,55 @@
+package io.mergeq.api.events;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.api.simulation.FieldChecks;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * One line of the event log. Its JSON form is flat: {@code time_s}, {@code type} and the fields of the event.
+ *
+ * @param timeS seconds of workload time, or of the queue's clock in a cluster's own log
+ */
+public record LogEntry(double timeS, LogEvent event) {
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .registerSubtypes(LogEvent.class.getPermittedSubclasses())
+            .build();
+
+    public static LogEntry fromQueueEvent(long timeMs, QueueEvent event) {
+        return new LogEntry(timeMs / 1000.0, LogEventMapper.mapEvent(event));
+    }
+
+    public static List<LogEntry> fromTransition(Transition transition) {
+        return transition.events().stream()
+                .map(event -> fromQueueEvent(transition.timeMs(), event))
+                .toList();
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static LogEntry fromJson(ObjectNode json) throws JsonProcessingException {
+        if (!json.path("time_s").isNumber()) {
+            throw new IllegalArgumentException("time_s must be a number");
+        }
+        FieldChecks.requireText("type", json.path("type").textValue());
+        return new LogEntry(json.path("time_s").doubleValue(), MAPPER.treeToValue(json, LogEvent.class));
+    }
+
+    @JsonValue
+    public ObjectNode toJson() {
+        ObjectNode json = MAPPER.createObjectNode();
+        json.set("time_s", DecimalNode.valueOf(BigDecimal.valueOf(Math.round(timeS * 1000), 3)));
+        return json.setAll(MAPPER.<ObjectNode>valueToTree(event));
+    }
+}

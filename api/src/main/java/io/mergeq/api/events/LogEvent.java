@@ -1,0 +1,179 @@
+package io.mergeq.api.events;
+
+import static io.mergeq.api.simulation.FieldChecks.requirePresent;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** An event as the log stores it. Enumerated values are the lower-case names of the core's enum constants. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = LogEvent.Unknown.class)
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public sealed interface LogEvent {
+    /** Returns the id of the change that the event is about, which for a build is its head, if the event has one. */
+    default @Nullable String findChangeId() {
+        return null;
+    }
+
+    /** Returns this event with {@code mapper} applied to every change id. */
+    default LogEvent mapChangeIds(UnaryOperator<String> mapper) {
+        return LogEventMapper.mapChangeIds(this, mapper);
+    }
+
+    @JsonTypeName("change_accepted")
+    record ChangeAccepted(
+            String change,
+            @Nullable String author,
+            @Nullable List<String> targets,
+            @Nullable String parent) implements LogEvent {
+        public ChangeAccepted {
+            requirePresent("change", change);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("change_landed")
+    record ChangeLanded(
+            String change, String build, @Nullable Long mainlineIndex) implements LogEvent {
+        public ChangeLanded {
+            requirePresent("change", change);
+            requirePresent("build", build);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("change_failed")
+    record ChangeFailed(
+            String change,
+            String reason,
+            @Nullable String message,
+            @Nullable String build,
+            @Nullable String target,
+            @Nullable String conflictsWith)
+            implements LogEvent {
+        public ChangeFailed {
+            requirePresent("change", change);
+            requirePresent("reason", reason);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("change_cancelled")
+    record ChangeCancelled(String change, @Nullable String actor) implements LogEvent {
+        public ChangeCancelled {
+            requirePresent("change", change);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("urgency_changed")
+    record UrgencyChanged(String change, boolean urgent, String actor) implements LogEvent {
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("build_funded")
+    record BuildFunded(
+            String build,
+            String head,
+            String kind,
+            List<String> assumesLanded,
+            List<String> assumesNotLanded,
+            @Nullable String session,
+            @Nullable String worker)
+            implements LogEvent {
+        public BuildFunded {
+            requirePresent("build", build);
+            requirePresent("head", head);
+            requirePresent("kind", kind);
+            assumesLanded = List.copyOf(requirePresent("assumes_landed", assumesLanded));
+            assumesNotLanded = List.copyOf(requirePresent("assumes_not_landed", assumesNotLanded));
+        }
+
+        @Override
+        public String findChangeId() {
+            return head;
+        }
+    }
+
+    @JsonTypeName("build_cancel_requested")
+    record BuildCancelRequested(
+            String build, @Nullable String head, @Nullable String reason) implements LogEvent {
+        public BuildCancelRequested {
+            requirePresent("build", build);
+        }
+
+        @Override
+        public @Nullable String findChangeId() {
+            return head;
+        }
+    }
+
+    @JsonTypeName("build_finished")
+    record BuildFinished(
+            String build,
+            @Nullable String head,
+            String result,
+            @Nullable List<String> failedTargets,
+            @Nullable String message)
+            implements LogEvent {
+        public BuildFinished {
+            requirePresent("build", build);
+            requirePresent("result", result);
+        }
+
+        @Override
+        public @Nullable String findChangeId() {
+            return head;
+        }
+    }
+
+    @JsonTypeName("queue_initialized")
+    record QueueInitialized(int budget) implements LogEvent {}
+
+    @JsonTypeName("budget_changed")
+    record BudgetChanged(int budget, @Nullable String actor) implements LogEvent {}
+
+    @JsonTypeName("session_opened")
+    record SessionOpened(String session, String worker, int slotCount) implements LogEvent {}
+
+    @JsonTypeName("session_suspicion_changed")
+    record SessionSuspicionChanged(String session, String worker, boolean suspected) implements LogEvent {}
+
+    @JsonTypeName("session_closed")
+    record SessionClosed(String session, String worker) implements LogEvent {}
+
+    @JsonTypeName("landing_paused")
+    record LandingPaused(String reason, String actor) implements LogEvent {}
+
+    @JsonTypeName("landing_resumed")
+    record LandingResumed(String actor) implements LogEvent {}
+
+    @JsonTypeName("worker_drain_changed")
+    record WorkerDrainChanged(String worker, boolean drained, String actor) implements LogEvent {}
+
+    /** An event of a type that this version does not define. */
+    @JsonTypeName("unknown")
+    record Unknown() implements LogEvent {}
+}

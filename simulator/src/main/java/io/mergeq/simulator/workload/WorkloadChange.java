@@ -1,0 +1,72 @@
+package io.mergeq.simulator.workload;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.mergeq.api.simulation.FieldChecks;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a workload. Times are seconds from the start of the workload.
+ *
+ * @param cancelS when the author cancels the change, if it is still pending
+ * @param simulation the ground truth without the header's values; executors need {@link Workload#getSimulation}
+ */
+public record WorkloadChange(
+        String id,
+        double submitS,
+        String author,
+        List<String> targets,
+        int linesChanged,
+        @Nullable String parent,
+        @Nullable Double cancelS,
+        SimulationSpec simulation) {
+    public WorkloadChange {
+        FieldChecks.requireText("id", id);
+        FieldChecks.requireSeconds("submit_s", submitS);
+        FieldChecks.requireText("author", author);
+        if (FieldChecks.requirePresent("targets", targets).isEmpty()) {
+            throw new IllegalArgumentException("targets must not be empty");
+        }
+        targets.forEach(target -> FieldChecks.requireText("targets element", target));
+        targets = List.copyOf(targets);
+        if (targets.contains(ChangeSpec.ALL_TARGETS)) {
+            throw new IllegalArgumentException("targets must name each target, got " + ChangeSpec.ALL_TARGETS);
+        }
+        FieldChecks.requireRange("lines_changed", linesChanged, 0, Integer.MAX_VALUE);
+        if (cancelS != null) {
+            FieldChecks.requireRange("cancel_s", cancelS, submitS, FieldChecks.MAX_SECONDS);
+        }
+        FieldChecks.requirePresent("simulation", simulation).checkTargets(targets);
+    }
+
+    @JsonCreator
+    static WorkloadChange fromJson(
+            @JsonProperty("id") String id,
+            @JsonProperty("submit_s") @Nullable Double submitS,
+            @JsonProperty("author") String author,
+            @JsonProperty("targets") List<String> targets,
+            @JsonProperty("lines_changed") @Nullable Integer linesChanged,
+            @JsonProperty("parent") @Nullable String parent,
+            @JsonProperty("cancel_s") @Nullable Double cancelS,
+            @JsonProperty("simulation") SimulationSpec simulation) {
+        return new WorkloadChange(
+                id,
+                FieldChecks.requirePresent("submit_s", submitS),
+                author,
+                targets,
+                FieldChecks.requirePresent("lines_changed", linesChanged),
+                parent,
+                cancelS,
+                simulation);
+    }
+
+    /** Returns what the client submits, without the ground truth. */
+    public ChangeSpec toChangeSpec() {
+        return new ChangeSpec(
+                new ChangeId(id), author, "", targets, linesChanged, parent == null ? null : new ChangeId(parent));
+    }
+}

@@ -1,0 +1,66 @@
+package io.mergeq.simulator.workload;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.mergeq.api.simulation.FieldChecks;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first line of a workload file.
+ *
+ * @param warmupS changes submitted before this time are excluded from latency percentiles
+ * @param maxFailedTargets the most targets that a failed build names if {@code reportFailedTargets} is true
+ */
+public record WorkloadHeader(
+        String format,
+        String name,
+        long seed,
+        int budget,
+        double cancelDelayS,
+        double warmupS,
+        boolean reportFailedTargets,
+        int maxFailedTargets) {
+    public static final String FORMAT = "workload/1";
+
+    public WorkloadHeader {
+        checkFormat(format);
+        FieldChecks.requireRange("budget", budget, 1, Integer.MAX_VALUE);
+        FieldChecks.requireSeconds("cancel_delay_s", cancelDelayS);
+        FieldChecks.requireSeconds("warmup_s", warmupS);
+        FieldChecks.requireRange("max_failed_targets", maxFailedTargets, 1, Integer.MAX_VALUE);
+    }
+
+    @JsonCreator
+    static WorkloadHeader fromJson(
+            @JsonProperty("format") String format,
+            @JsonProperty("name") @Nullable String name,
+            @JsonProperty("seed") @Nullable Long seed,
+            @JsonProperty("budget") @Nullable Integer budget,
+            @JsonProperty("cancel_delay_s") @Nullable Double cancelDelayS,
+            @JsonProperty("warmup_s") @Nullable Double warmupS,
+            @JsonProperty("report_failed_targets") @Nullable Boolean reportFailedTargets,
+            @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets) {
+        checkFormat(format);
+        return new WorkloadHeader(
+                format,
+                Objects.requireNonNullElse(name, "workload"),
+                FieldChecks.requirePresent("seed", seed),
+                FieldChecks.requirePresent("budget", budget),
+                FieldChecks.requirePresent("cancel_delay_s", cancelDelayS),
+                FieldChecks.requirePresent("warmup_s", warmupS),
+                Objects.requireNonNullElse(reportFailedTargets, true),
+                Objects.requireNonNullElse(maxFailedTargets, 1));
+    }
+
+    WorkloadHeader withBudget(int newBudget) {
+        return new WorkloadHeader(
+                format, name, seed, newBudget, cancelDelayS, warmupS, reportFailedTargets, maxFailedTargets);
+    }
+
+    private static void checkFormat(@Nullable String format) {
+        if (!FORMAT.equals(format)) {
+            throw new IllegalArgumentException("format of the header line must be " + FORMAT + ", got " + format);
+        }
+    }
+}

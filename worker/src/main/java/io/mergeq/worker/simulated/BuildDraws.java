@@ -1,0 +1,30 @@
+package io.mergeq.worker.simulated;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** The pseudo-random values of one build: consecutive 32-bit words of SHA-256 of {@code seed:id:ordinal}. */
+record BuildDraws(double flake, long flakeTarget, double duration, double flakeTime) {
+    static BuildDraws computeDraws(long seed, String id, int ordinal) {
+        ByteBuffer digest = ByteBuffer.wrap(computeSha256(seed + ":" + id + ":" + ordinal));
+        return new BuildDraws(
+                readFraction(digest),
+                Integer.toUnsignedLong(digest.getInt()),
+                readFraction(digest),
+                readFraction(digest));
+    }
+
+    private static double readFraction(ByteBuffer digest) {
+        return (double) Integer.toUnsignedLong(digest.getInt()) / 0x1p32;
+    }
+
+    private static byte[] computeSha256(String text) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the Java platform must provide SHA-256", exception);
+        }
+    }
+}
