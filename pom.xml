@@ -227,4 +227,35 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Used by ./mergeq: no tests and no lint. Its own output directory keeps unchecked classes out of other builds. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/quick</directory>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <failOnWarning>false</failOnWarning>
+                  <proc>none</proc>
+                  <compilerArgs combine.self="override">
+                    <arg>-parameters</arg>
+                  </compilerArgs>
+                  <annotationProcessorPaths combine.self="override"/>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
