@@ -1,0 +1,138 @@
+package io.mergeq.coordinator.storage;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import io.mergeq.protocol.storage.EventCodec;
+import io.mergeq.protocol.storage.StoredFormatException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * The event log, and a permanent copy of its control events. One thread appends; any thread reads. Expiry depends only
+ * on the event count, so replicas agree on it no matter when each deletes its expired rows.
+ */
+final class EventTable {
+    private final KeyValueStore store;
+    private final FinalChangeTable changes;
+    private final long retainedEventCount;
+    private volatile long lastSequence;
+
+    EventTable(KeyValueStore store, FinalChangeTable changes, long retainedEventCount) {
+        this.store = store;
+        this.changes = changes;
+        this.retainedEventCount = retainedEventCount;
+    }
+
+    long getFirstSequence() {
+        return computeFirstSequence(lastSequence);
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    void appendEvents(Transition transition) {
+        if (transition.events().isEmpty()) {
+            return;
+        }
+        long sequence = lastSequence;
+        List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+        for (QueueEvent event : transition.events()) {
+            sequence++;
+            byte[] value = EventCodec.encodeEvent(transition.timeMs(), event);
+            rows.add(Map.entry(HistoryKeys.EVENTS.createKey(sequence), value));
+            if (isControlEvent(event)) {
+                rows.add(Map.entry(HistoryKeys.CONTROL_EVENTS.createKey(sequence), value));
+            }
+        }
+        store.putRows(rows);
+        lastSequence = sequence;
+    }
+
+    List<LoggedEvent> readEvents(long afterSequence, int limit) throws CursorExpiredException {
+        long expectedCount = Math.min(limit, lastSequence - afterSequence);
+        if (expectedCount <= 0) {
+            return List.of();
+        }
+        long startSequence = afterSequence + 1;
+        List<byte[]> values = store.scanValues(
+                HistoryKeys.EVENTS.createKey(startSequence),
+                HistoryKeys.EVENTS.createKey(startSequence + expectedCount),
+                expectedCount);
+        // Checked after the scan, because a concurrent snapshot may delete rows that expire meanwhile.
+        if (startSequence < getFirstSequence()) {
+            throw new CursorExpiredException(afterSequence, getFirstSequence());
+        }
+        if (values.size() != expectedCount) {
+            throw new StoredFormatException("history is corrupt: expected " + expectedCount + " events after sequence "
+                    + afterSequence + ", found " + values.size());
+        }
+        return IntStream.range(0, values.size())
+                .mapToObj(index -> decodeEvent(startSequence + index, values.get(index)))
+                .toList();
+    }
+
+    Page<LoggedEvent> listControlEvents(long cursor, int limit) {
+        HistoryKeys keys = HistoryKeys.CONTROL_EVENTS;
+        List<Long> sequences = keys.scanNumbersDescending(store, Math.min(cursor, lastSequence + 1), limit + 1L);
+        return Page.loadPage(
+                sequences,
+                limit,
+                sequence -> decodeEvent(sequence, Objects.requireNonNull(store.findValue(keys.createKey(sequence)))));
+    }
+
+    /** Deletes the rows that had expired when the log held {@code eventCount} events. */
+    void deleteExpiredEvents(long eventCount) {
+        long firstSequence = computeFirstSequence(eventCount);
+        if (firstSequence > 1) {
+            store.deleteRange(HistoryKeys.EVENTS.createKey(0), HistoryKeys.EVENTS.createKey(firstSequence));
+        }
+    }
+
+    /** Deletes every event after the first {@code eventCount} from a restored checkpoint. */
+    void truncateTable(long eventCount) {
+        if (eventCount > 0) {
+            for (long sequence : List.of(computeFirstSequence(eventCount), eventCount)) {
+                if (store.findValue(HistoryKeys.EVENTS.createKey(sequence)) == null) {
+                    throw new StoredFormatException("history is corrupt: event " + sequence + " is missing");
+                }
+            }
+        }
+        for (HistoryKeys keys : List.of(HistoryKeys.EVENTS, HistoryKeys.CONTROL_EVENTS)) {
+            store.scanKeysDescending(keys.createKey(eventCount + 1), keys.createKey(Long.MAX_VALUE), Long.MAX_VALUE)
+                    .forEach(store::deleteKey);
+        }
+        lastSequence = eventCount;
+    }
+
+    private long computeFirstSequence(long eventCount) {
+        return Math.max(1, eventCount - retainedEventCount + 1);
+    }
+
+    private LoggedEvent decodeEvent(long sequence, byte[] value) {
+        EventCodec.TimedEvent decoded = EventCodec.decodeEvent(value, this::readOutcome);
+        return new LoggedEvent(sequence, decoded.timeMs(), decoded.event());
+    }
+
+    private ChangeOutcome readOutcome(ChangeId id) {
+        FinalChange change = changes.findChange(id);
+        if (change == null) {
+            throw new StoredFormatException("history is corrupt: final change " + id + " is missing");
+        }
+        return change.outcome();
+    }
+
+    private static boolean isControlEvent(QueueEvent event) {
+        return event instanceof QueueEvent.BudgetChanged
+                || event instanceof QueueEvent.LandingPaused
+                || event instanceof QueueEvent.LandingResumed
+                || event instanceof QueueEvent.WorkerDrainChanged
+                || event instanceof QueueEvent.UrgencyChanged;
+    }
+}

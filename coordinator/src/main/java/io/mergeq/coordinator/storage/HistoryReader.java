@@ -1,0 +1,38 @@
+package io.mergeq.coordinator.storage;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.FinalChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads final changes and events from any thread. A read sees at least the effects of every command whose transition
+ * was reported before it began. Cursors are valid on every replica. Every {@code limit} must be at least 1, and every
+ * method may throw {@link StorageException}.
+ */
+public interface HistoryReader {
+    /** The number of most recent events that can be read. Final changes and control events never expire. */
+    long RETAINED_EVENT_COUNT = 20_000_000;
+
+    @Nullable
+    FinalChange findChange(ChangeId id);
+
+    /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
+    Page<FinalChange> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
+
+    /** Returns up to {@code count} of the latest outcomes, oldest first. */
+    List<ChangeOutcome> getRecentOutcomes(int count);
+
+    /** Returns up to {@code limit} consecutive events that follow {@code afterSequence}; 0 reads from the first. */
+    List<LoggedEvent> readEvents(long afterSequence, int limit) throws CursorExpiredException;
+
+    /** Returns the sequence of the oldest retained event, or 1 if there is no event. */
+    long getFirstEventSequence();
+
+    /** Returns the sequence of the latest event, or 0 if there is no event. */
+    long getLastEventSequence();
+
+    /** Lists the uses of operator controls, newest first, from {@code cursor} or else from the newest. */
+    Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit);
+}

@@ -1,0 +1,44 @@
+package io.mergeq.coordinator.storage;
+
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.protocol.storage.SnapshotCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The state after one log entry, which any thread can write while later entries are applied. Write it before the next
+ * snapshot is prepared.
+ */
+public final class PreparedSnapshot {
+    static final String QUEUE_FILE_NAME = "queue.snapshot";
+
+    private final QueueSnapshot queue;
+    private final HistoryStore history;
+    private final HistoryPosition position;
+
+    PreparedSnapshot(QueueSnapshot queue, HistoryStore history) {
+        this.queue = queue;
+        this.history = history;
+        this.position = history.getPosition();
+    }
+
+    /**
+     * Writes and syncs the snapshot's files directly in {@code directory}, which must be on the store's file system and
+     * hold no other snapshot.
+     *
+     * @throws StorageException if writing fails; the caller then discards {@code directory}
+     */
+    public void writeTo(Path directory) {
+        try {
+            Files.createDirectories(directory);
+            List<Path> historyFiles = history.saveCheckpoint(directory, position);
+            StorageFiles.writeSyncedFile(directory.resolve(QUEUE_FILE_NAME), SnapshotCodec.encodeSnapshot(queue));
+            new SnapshotManifest(position, historyFiles).writeTo(directory);
+            StorageFiles.syncPath(directory);
+        } catch (IOException exception) {
+            throw new StorageException("cannot write the snapshot " + directory, exception);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.mergeq.coordinator.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations of the store. */
+final class StorageFiles {
+    private StorageFiles() {}
+
+    /** Returns whether {@code file} is a RocksDB table file, which is immutable and has a checksum for each block. */
+    static boolean isTableFile(Path file) {
+        return file.toString().endsWith(".sst");
+    }
+
+    static void writeSyncedFile(Path file, byte[] content) throws IOException {
+        Files.write(file, content, StandardOpenOption.CREATE_NEW);
+        syncPath(file);
+    }
+
+    /** Flushes a file or a directory to the disk. */
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.sorted().toList();
+        }
+    }
+
+    /** Deletes {@code directory}, which has no subdirectories, if it exists. */
+    static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            for (Path file : listFiles(directory)) {
+                Files.delete(file);
+            }
+            Files.delete(directory);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.mergeq.protocol.storage;
+
+import io.mergeq.core.BuildCompletion;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildSpec;
+import io.mergeq.core.CancelReason;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.WorkerSession;
+import java.util.List;
+
+/** Converts builds and worker sessions to and from Protobuf messages. */
+public final class BuildCodec {
+    private BuildCodec() {}
+
+    public static TypesProto.BuildReport encodeReport(BuildReport report) {
+        return TypesProto.BuildReport.newBuilder()
+                .setResult(EnumCodec.convertEnum(report.result(), TypesProto.BuildReport.Result.class))
+                .addAllFailedTargets(report.failedTargets())
+                .setMessage(report.message())
+                .build();
+    }
+
+    public static BuildReport decodeReport(TypesProto.BuildReport message) {
+        return new BuildReport(
+                EnumCodec.convertEnum(message.getResult(), BuildResult.class),
+                message.getFailedTargetsList(),
+                message.getMessage());
+    }
+
+    static TypesProto.BuildSpec encodeSpec(BuildSpec spec) {
+        return TypesProto.BuildSpec.newBuilder()
+                .setId(spec.id().value())
+                .setHead(spec.head().value())
+                .setKind(EnumCodec.convertEnum(spec.kind(), TypesProto.BuildKind.class))
+                .setOrdinal(spec.ordinal())
+                .addAllAssumesLanded(ChangeCodec.encodeIds(spec.assumesLanded()))
+                .addAllAssumesNotLanded(ChangeCodec.encodeIds(spec.assumesNotLanded()))
+                .setMainlineLength(spec.mainlineLength())
+                .setSession(spec.session().value())
+                .setWorkerName(spec.workerName())
+                .setFundedAtMs(spec.fundedAtMs())
+                .build();
+    }
+
+    static BuildSpec decodeSpec(TypesProto.BuildSpec message) {
+        return new BuildSpec(
+                new BuildId(message.getId()),
+                new ChangeId(message.getHead()),
+                EnumCodec.convertEnum(message.getKind(), BuildKind.class),
+                message.getOrdinal(),
+                ChangeCodec.decodeIds(message.getAssumesLandedList()),
+                ChangeCodec.decodeIds(message.getAssumesNotLandedList()),
+                message.getMainlineLength(),
+                new SessionId(message.getSession()),
+                message.getWorkerName(),
+                message.getFundedAtMs());
+    }
+
+    static List<TypesProto.BuildRecord> encodeRecords(List<BuildRecord> records) {
+        return records.stream().map(BuildCodec::encodeRecord).toList();
+    }
+
+    static List<BuildRecord> decodeRecords(List<TypesProto.BuildRecord> messages) {
+        return messages.stream().map(BuildCodec::decodeRecord).toList();
+    }
+
+    static TypesProto.WorkerSession encodeSession(WorkerSession session) {
+        return TypesProto.WorkerSession.newBuilder()
+                .setId(session.id().value())
+                .setWorkerName(session.workerName())
+                .setSlotCount(session.slotCount())
+                .setSuspected(session.suspected())
+                .build();
+    }
+
+    static WorkerSession decodeSession(TypesProto.WorkerSession message) {
+        return new WorkerSession(
+                new SessionId(message.getId()),
+                message.getWorkerName(),
+                message.getSlotCount(),
+                message.getSuspected());
+    }
+
+    private static TypesProto.BuildRecord encodeRecord(BuildRecord record) {
+        var message = TypesProto.BuildRecord.newBuilder()
+                .setSpec(encodeSpec(record.spec()))
+                .addAllContradictedTargets(record.contradictedTargets());
+        if (record.cancelReason() != null) {
+            message.setCancelReason(EnumCodec.convertEnum(record.cancelReason(), TypesProto.CancelReason.class));
+        }
+        BuildCompletion completion = record.completion();
+        if (completion != null) {
+            message.getCompletionBuilder()
+                    .setReport(encodeReport(completion.report()))
+                    .setFinishedAtMs(completion.finishedAtMs())
+                    .setOtherBuildsCompleted(completion.otherBuildsCompleted());
+        }
+        return message.build();
+    }
+
+    private static BuildRecord decodeRecord(TypesProto.BuildRecord message) {
+        return new BuildRecord(
+                decodeSpec(message.getSpec()),
+                message.hasCancelReason() ? EnumCodec.convertEnum(message.getCancelReason(), CancelReason.class) : null,
+                message.hasCompletion() ? decodeCompletion(message.getCompletion()) : null,
+                message.getContradictedTargetsList());
+    }
+
+    private static BuildCompletion decodeCompletion(TypesProto.BuildCompletion message) {
+        return new BuildCompletion(
+                decodeReport(message.getReport()), message.getFinishedAtMs(), message.getOtherBuildsCompleted());
+    }
+}

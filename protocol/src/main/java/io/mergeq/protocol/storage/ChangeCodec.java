@@ -1,0 +1,72 @@
+package io.mergeq.protocol.storage;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Payload;
+import io.mergeq.core.Submission;
+import java.util.List;
+
+/** Converts submitted changes to and from Protobuf messages. */
+public final class ChangeCodec {
+    private ChangeCodec() {}
+
+    public static TypesProto.Payload encodePayload(Payload payload) {
+        return TypesProto.Payload.newBuilder()
+                .setType(payload.type())
+                .setData(payload.data())
+                .addAllReferences(encodeIds(payload.references()))
+                .build();
+    }
+
+    public static Payload decodePayload(TypesProto.Payload message) {
+        return new Payload(message.getType(), message.getData(), decodeIds(message.getReferencesList()));
+    }
+
+    static TypesProto.Submission encodeSubmission(Submission submission) {
+        return TypesProto.Submission.newBuilder()
+                .setSpec(encodeSpec(submission.spec()))
+                .setPayload(encodePayload(submission.payload()))
+                .setSubmitter(submission.submitter())
+                .setContentDigest(submission.contentDigest())
+                .build();
+    }
+
+    static Submission decodeSubmission(TypesProto.Submission message) {
+        return new Submission(
+                decodeSpec(message.getSpec()),
+                decodePayload(message.getPayload()),
+                message.getSubmitter(),
+                message.getContentDigest());
+    }
+
+    static TypesProto.ChangeSpec encodeSpec(ChangeSpec spec) {
+        var message = TypesProto.ChangeSpec.newBuilder()
+                .setId(spec.id().value())
+                .setAuthor(spec.author())
+                .setTitle(spec.title())
+                .addAllTargets(spec.targets())
+                .setLinesChanged(spec.linesChanged());
+        if (spec.parent() != null) {
+            message.setParent(spec.parent().value());
+        }
+        return message.build();
+    }
+
+    static ChangeSpec decodeSpec(TypesProto.ChangeSpec message) {
+        return new ChangeSpec(
+                new ChangeId(message.getId()),
+                message.getAuthor(),
+                message.getTitle(),
+                message.getTargetsList(),
+                message.getLinesChanged(),
+                message.hasParent() ? new ChangeId(message.getParent()) : null);
+    }
+
+    static List<String> encodeIds(List<ChangeId> ids) {
+        return ids.stream().map(ChangeId::value).toList();
+    }
+
+    static List<ChangeId> decodeIds(List<String> ids) {
+        return ids.stream().map(ChangeId::new).toList();
+    }
+}

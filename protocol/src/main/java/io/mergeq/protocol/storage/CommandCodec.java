@@ -1,0 +1,153 @@
+package io.mergeq.protocol.storage;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
+
+/** Converts commands and their rejections to and from Protobuf messages. */
+public final class CommandCodec {
+    private CommandCodec() {}
+
+    public static LogProto.Command encodeCommand(Command command) {
+        var message = LogProto.Command.newBuilder();
+        if (command instanceof Command.InitializeQueue initialize) {
+            message.getInitializeQueueBuilder().setBudget(initialize.budget());
+        } else if (command instanceof Command.SubmitChange submit) {
+            message.setSubmitChange(ChangeCodec.encodeSubmission(submit.submission()));
+        } else if (command instanceof Command.CancelChange cancel) {
+            message.getCancelChangeBuilder()
+                    .setChange(cancel.change().value())
+                    .setActor(cancel.actor())
+                    .setAdministrator(cancel.administrator());
+        } else if (command instanceof Command.FundBuild fund) {
+            message.getFundBuildBuilder()
+                    .setHead(fund.head().value())
+                    .setKind(EnumCodec.convertEnum(fund.kind(), TypesProto.BuildKind.class))
+                    .addAllAssumesNotLanded(ChangeCodec.encodeIds(fund.assumesNotLanded()));
+        } else if (command instanceof Command.PreemptBuild preempt) {
+            message.getPreemptBuildBuilder().setBuildId(preempt.build().value());
+        } else if (command instanceof Command.FinishBuild finish) {
+            message.getFinishBuildBuilder()
+                    .setBuildId(finish.build().value())
+                    .setSession(finish.session().value())
+                    .setReport(BuildCodec.encodeReport(finish.report()));
+        } else if (command instanceof Command.FailChange fail) {
+            var failure = message.getFailChangeBuilder().setChange(fail.change().value());
+            if (fail.conflictsWith() != null) {
+                failure.setConflictsWith(fail.conflictsWith().value());
+            }
+        } else if (command instanceof Command.OpenSession open) {
+            message.getOpenSessionBuilder()
+                    .setSession(open.session().value())
+                    .setWorkerName(open.workerName())
+                    .setSlotCount(open.slotCount());
+        } else if (command instanceof Command.SetSessionSuspected suspicion) {
+            message.getSetSessionSuspectedBuilder()
+                    .setSession(suspicion.session().value())
+                    .setSuspected(suspicion.suspected());
+        } else if (command instanceof Command.CloseSession close) {
+            message.getCloseSessionBuilder().setSession(close.session().value());
+        } else if (command instanceof Command.SetBudget budget) {
+            message.getSetBudgetBuilder().setBudget(budget.budget()).setActor(budget.actor());
+        } else if (command instanceof Command.PauseLanding pause) {
+            message.getPauseLandingBuilder().setReason(pause.reason()).setActor(pause.actor());
+        } else if (command instanceof Command.ResumeLanding resume) {
+            message.getResumeLandingBuilder().setActor(resume.actor());
+        } else if (command instanceof Command.SetWorkerDrained drain) {
+            message.getSetWorkerDrainedBuilder()
+                    .setWorkerName(drain.workerName())
+                    .setDrained(drain.drained())
+                    .setActor(drain.actor());
+        } else if (command instanceof Command.SetChangeUrgent urgency) {
+            message.getSetChangeUrgentBuilder()
+                    .setChange(urgency.change().value())
+                    .setUrgent(urgency.urgent())
+                    .setActor(urgency.actor());
+        } else {
+            throw new IllegalArgumentException("unsupported command " + command);
+        }
+        return message.build();
+    }
+
+    public static Command decodeCommand(LogProto.Command message) {
+        return switch (message.getTypeCase()) {
+            case INITIALIZE_QUEUE ->
+                new Command.InitializeQueue(message.getInitializeQueue().getBudget());
+            case SUBMIT_CHANGE -> new Command.SubmitChange(ChangeCodec.decodeSubmission(message.getSubmitChange()));
+            case CANCEL_CHANGE -> {
+                var cancel = message.getCancelChange();
+                yield new Command.CancelChange(
+                        new ChangeId(cancel.getChange()), cancel.getActor(), cancel.getAdministrator());
+            }
+            case FUND_BUILD -> {
+                var fund = message.getFundBuild();
+                yield new Command.FundBuild(
+                        new ChangeId(fund.getHead()),
+                        EnumCodec.convertEnum(fund.getKind(), BuildKind.class),
+                        ChangeCodec.decodeIds(fund.getAssumesNotLandedList()));
+            }
+            case PREEMPT_BUILD ->
+                new Command.PreemptBuild(new BuildId(message.getPreemptBuild().getBuildId()));
+            case FINISH_BUILD -> {
+                var finish = message.getFinishBuild();
+                yield new Command.FinishBuild(
+                        new BuildId(finish.getBuildId()),
+                        new SessionId(finish.getSession()),
+                        BuildCodec.decodeReport(finish.getReport()));
+            }
+            case FAIL_CHANGE -> {
+                var fail = message.getFailChange();
+                yield new Command.FailChange(
+                        new ChangeId(fail.getChange()),
+                        fail.hasConflictsWith() ? new ChangeId(fail.getConflictsWith()) : null);
+            }
+            case OPEN_SESSION -> {
+                var open = message.getOpenSession();
+                yield new Command.OpenSession(
+                        new SessionId(open.getSession()), open.getWorkerName(), open.getSlotCount());
+            }
+            case SET_SESSION_SUSPECTED -> {
+                var suspicion = message.getSetSessionSuspected();
+                yield new Command.SetSessionSuspected(new SessionId(suspicion.getSession()), suspicion.getSuspected());
+            }
+            case CLOSE_SESSION ->
+                new Command.CloseSession(new SessionId(message.getCloseSession().getSession()));
+            case SET_BUDGET -> {
+                var budget = message.getSetBudget();
+                yield new Command.SetBudget(budget.getBudget(), budget.getActor());
+            }
+            case PAUSE_LANDING -> {
+                var pause = message.getPauseLanding();
+                yield new Command.PauseLanding(pause.getReason(), pause.getActor());
+            }
+            case RESUME_LANDING ->
+                new Command.ResumeLanding(message.getResumeLanding().getActor());
+            case SET_WORKER_DRAINED -> {
+                var drain = message.getSetWorkerDrained();
+                yield new Command.SetWorkerDrained(drain.getWorkerName(), drain.getDrained(), drain.getActor());
+            }
+            case SET_CHANGE_URGENT -> {
+                var urgency = message.getSetChangeUrgent();
+                yield new Command.SetChangeUrgent(
+                        new ChangeId(urgency.getChange()), urgency.getUrgent(), urgency.getActor());
+            }
+            case TYPE_NOT_SET ->
+                throw new StoredFormatException("command has a type that this release does not support: fields "
+                        + message.getUnknownFields().asMap().keySet());
+        };
+    }
+
+    public static LogProto.Rejection encodeRejection(Rejection rejection) {
+        return LogProto.Rejection.newBuilder()
+                .setReason(EnumCodec.convertEnum(rejection.reason(), LogProto.Rejection.Reason.class))
+                .setMessage(rejection.message())
+                .build();
+    }
+
+    public static Rejection decodeRejection(LogProto.Rejection message) {
+        return new Rejection(EnumCodec.convertEnum(message.getReason(), Rejection.Reason.class), message.getMessage());
+    }
+}

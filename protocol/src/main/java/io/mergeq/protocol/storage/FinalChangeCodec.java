@@ -1,0 +1,87 @@
+package io.mergeq.protocol.storage;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.Submission;
+import io.mergeq.core.Verdict;
+import java.nio.ByteBuffer;
+
+/** Converts final changes to and from history rows. The history store versions and checksums its rows. */
+public final class FinalChangeCodec {
+    private FinalChangeCodec() {}
+
+    public static byte[] encodeChange(FinalChange change) {
+        ChangeOutcome outcome = change.outcome();
+        return TypesProto.FinalChange.newBuilder()
+                .setSubmission(ChangeCodec.encodeSubmission(change.toSubmission()))
+                .setSequence(outcome.sequence())
+                .setAcceptedAtMs(outcome.acceptedAtMs())
+                .setResolvedAtMs(outcome.resolvedAtMs())
+                .setVerdict(encodeVerdict(outcome.verdict()))
+                .addAllBuilds(BuildCodec.encodeRecords(outcome.builds()))
+                .build()
+                .toByteArray();
+    }
+
+    public static FinalChange decodeChange(byte[] bytes) {
+        var message = Envelope.parseMessage(ByteBuffer.wrap(bytes), TypesProto.FinalChange.parser(), "final change");
+        Submission submission = ChangeCodec.decodeSubmission(message.getSubmission());
+        ChangeOutcome outcome = new ChangeOutcome(
+                submission.spec(),
+                message.getSequence(),
+                message.getAcceptedAtMs(),
+                message.getResolvedAtMs(),
+                decodeVerdict(message.getVerdict()),
+                BuildCodec.decodeRecords(message.getBuildsList()));
+        return new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest());
+    }
+
+    private static TypesProto.Verdict encodeVerdict(Verdict verdict) {
+        var message = TypesProto.Verdict.newBuilder();
+        if (verdict instanceof Verdict.Landed landed) {
+            message.getLandedBuilder().setBuildId(landed.build().value()).setMainlineIndex(landed.mainlineIndex());
+        } else if (verdict instanceof Verdict.Failed failed) {
+            var failure = message.getFailedBuilder()
+                    .setReason(EnumCodec.convertEnum(failed.reason(), TypesProto.Verdict.Failed.Reason.class))
+                    .setMessage(failed.message());
+            if (failed.build() != null) {
+                failure.setBuildId(failed.build().value());
+            }
+            if (failed.target() != null) {
+                failure.setTarget(failed.target());
+            }
+            if (failed.conflictsWith() != null) {
+                failure.setConflictsWith(failed.conflictsWith().value());
+            }
+        } else if (verdict instanceof Verdict.Cancelled cancelled) {
+            message.getCancelledBuilder().setActor(cancelled.actor());
+        } else {
+            throw new IllegalArgumentException("unsupported verdict " + verdict);
+        }
+        return message.build();
+    }
+
+    private static Verdict decodeVerdict(TypesProto.Verdict message) {
+        return switch (message.getTypeCase()) {
+            case LANDED -> {
+                var landed = message.getLanded();
+                yield new Verdict.Landed(new BuildId(landed.getBuildId()), landed.getMainlineIndex());
+            }
+            case FAILED -> {
+                var failed = message.getFailed();
+                yield new Verdict.Failed(
+                        EnumCodec.convertEnum(failed.getReason(), FailureReason.class),
+                        failed.getMessage(),
+                        failed.hasBuildId() ? new BuildId(failed.getBuildId()) : null,
+                        failed.hasTarget() ? failed.getTarget() : null,
+                        failed.hasConflictsWith() ? new ChangeId(failed.getConflictsWith()) : null);
+            }
+            case CANCELLED -> new Verdict.Cancelled(message.getCancelled().getActor());
+            case TYPE_NOT_SET ->
+                throw new StoredFormatException("verdict has a type that this release does not support");
+        };
+    }
+}

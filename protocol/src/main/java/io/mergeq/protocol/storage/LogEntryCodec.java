@@ -1,0 +1,22 @@
+package io.mergeq.protocol.storage;
+
+/** Converts log entries to and from bytes that hold a format version and a checksum. */
+public final class LogEntryCodec {
+    private LogEntryCodec() {}
+
+    public static byte[] encodeEntry(LogEntry entry) {
+        var message = LogProto.LogEntry.newBuilder().setTimeMs(entry.timeMs());
+        entry.commands().forEach(command -> message.addCommands(CommandCodec.encodeCommand(command)));
+        return Envelope.wrapMessage(message.build());
+    }
+
+    /** Decodes an entry, or throws {@link StoredFormatException}. */
+    public static LogEntry decodeEntry(byte[] bytes) {
+        var message = Envelope.unwrapMessage(bytes, LogProto.LogEntry.parser(), "log entry");
+        return new LogEntry(
+                message.getTimeMs(),
+                message.getCommandsList().stream()
+                        .map(CommandCodec::decodeCommand)
+                        .toList());
+    }
+}
