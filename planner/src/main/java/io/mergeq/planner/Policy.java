@@ -2,6 +2,8 @@ package io.mergeq.planner;
 
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.QueueView;
+import io.mergeq.planner.baseline.BestFirstPlanner;
+import io.mergeq.planner.baseline.QueueOrderPlanner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +40,11 @@ public enum Policy {
      * @param recentOutcomes up to {@link #RECENT_OUTCOME_COUNT} of the latest final changes, oldest first
      */
     public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
-        return new QueueOrderPlanner(queue, this != NO_SPECULATION);
+        return switch (this) {
+            case BEST_FIRST -> new BestFirstPlanner(queue);
+            case SINGLE_PATH -> new QueueOrderPlanner(queue, true);
+            case NO_SPECULATION -> new QueueOrderPlanner(queue, false);
+        };
     }
 
     /** Returns the name that users type. */

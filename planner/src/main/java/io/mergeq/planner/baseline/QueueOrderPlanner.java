@@ -1,4 +1,4 @@
-package io.mergeq.planner;
+package io.mergeq.planner.baseline;
 
 import io.mergeq.core.Build;
 import io.mergeq.core.BuildKind;
@@ -7,15 +7,17 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.planner.Planner;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A baseline that funds one path per change, oldest change first: the path on which every dependency lands. */
-final class QueueOrderPlanner implements Planner {
+/** Funds one path per change, oldest change first: the path on which every dependency lands. */
+public final class QueueOrderPlanner implements Planner {
     private final QueueView queue;
     private final boolean speculates;
 
-    QueueOrderPlanner(QueueView queue, boolean speculates) {
+    /** Creates a planner that, unless it {@code speculates}, builds only changes without unresolved dependencies. */
+    public QueueOrderPlanner(QueueView queue, boolean speculates) {
         this.queue = queue;
         this.speculates = speculates;
     }
@@ -28,17 +30,9 @@ final class QueueOrderPlanner implements Planner {
         List<Command> commands = new ArrayList<>();
         int freeSlotCount = queue.getLedger().getFreeSlotCount();
         for (PendingChange change : queue.getPendingChanges()) {
-            boolean isRoot = change.getDependencies().isEmpty();
-            if (VerdictRules.findMatchingFailures(change).size() >= 2) {
+            if (BaselineRules.isFailureConfirmed(change)) {
                 commands.add(new Command.FailChange(change.getId(), null));
-            } else if (freeSlotCount > 0
-                    && (speculates || isRoot)
-                    && change.getRunningBuilds().isEmpty()
-                    && VerdictRules.findEligiblePass(change) == null
-                    && change.getConclusiveBuilds().stream()
-                                    .filter(Build::isEligibleForLanding)
-                                    .count()
-                            < 2) {
+            } else if (freeSlotCount > 0 && needsBuild(change)) {
                 commands.add(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
                 freeSlotCount--;
             }
@@ -48,6 +42,16 @@ final class QueueOrderPlanner implements Planner {
 
     @Override
     public double getLandProbability(PendingChange change) {
-        return 0.9;
+        return BaselineRules.LAND_PROBABILITY;
+    }
+
+    private boolean needsBuild(PendingChange change) {
+        return (speculates || change.getDependencies().isEmpty())
+                && change.getRunningBuilds().stream().noneMatch(Build::isEligibleForLanding)
+                && VerdictRules.findEligiblePass(change) == null
+                && change.getConclusiveBuilds().stream()
+                                .filter(Build::isEligibleForLanding)
+                                .count()
+                        < BaselineRules.REQUIRED_FAILURE_COUNT;
     }
 }

@@ -1,0 +1,156 @@
+package io.mergeq.planner.baseline;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.planner.Planner;
+import io.mergeq.planner.enumeration.CandidateHeap;
+import io.mergeq.planner.enumeration.DependencyOutcomes;
+import io.mergeq.planner.enumeration.PathStream;
+import io.mergeq.planner.enumeration.StackOutcomes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Funds the likeliest paths under one fixed land probability. Only the heads that an event touches are updated. */
+public final class BestFirstPlanner implements Planner {
+    private final QueueView queue;
+    private final GreedyAllocator allocator;
+    private final CandidateHeap<HeadCursor> candidates = new CandidateHeap<>();
+    private final Map<ChangeId, TrackedChange> changes = new HashMap<>();
+    private final Set<TrackedChange> staleChanges = new LinkedHashSet<>();
+
+    public BestFirstPlanner(QueueView queue) {
+        this.queue = queue;
+        this.allocator = new GreedyAllocator(queue);
+        queue.getPendingChanges().forEach(change -> addChange(change.getId()));
+    }
+
+    @Override
+    public void observeTransition(Transition transition) {
+        for (QueueEvent event : transition.events()) {
+            if (event instanceof QueueEvent.ChangeAccepted accepted) {
+                addChange(accepted.spec().id());
+            } else if (event instanceof QueueEvent.ChangeResolved resolved) {
+                removeChange(resolved.outcome().spec().id());
+            } else if (event instanceof QueueEvent.BuildFunded funded) {
+                markStale(funded.build().head());
+            } else if (event instanceof QueueEvent.BuildCancelRequested cancelRequested) {
+                markStale(cancelRequested.build().head());
+            } else if (event instanceof QueueEvent.BuildFinished finished) {
+                markStale(finished.build().head());
+            }
+        }
+    }
+
+    @Override
+    public List<Command> planRound(long nowMs) {
+        // Failures go in a round of their own, because they change which paths exist.
+        List<Command> failures = staleChanges.stream()
+                .filter(tracked -> BaselineRules.isFailureConfirmed(tracked.change))
+                .<Command>map(tracked -> new Command.FailChange(tracked.change.getId(), null))
+                .toList();
+        if (!failures.isEmpty()) {
+            return failures;
+        }
+        staleChanges.forEach(this::rebuildCursor);
+        staleChanges.clear();
+        List<Command> commands = allocator.allocateSlots(candidates);
+        for (Command command : commands) {
+            if (command instanceof Command.FundBuild fund) {
+                // The cursor has advanced past a command that may yet be rejected or dropped.
+                markStale(fund.head());
+            }
+        }
+        return commands;
+    }
+
+    @Override
+    public double getLandProbability(PendingChange change) {
+        return BaselineRules.LAND_PROBABILITY;
+    }
+
+    private void addChange(ChangeId id) {
+        PendingChange change = queue.findPendingChange(id);
+        if (change != null) {
+            TrackedChange tracked = new TrackedChange(change);
+            changes.put(id, tracked);
+            staleChanges.add(tracked);
+            change.getDependencies()
+                    .forEach(dependency -> getTracked(dependency).dependentIds.add(id));
+        }
+    }
+
+    private void removeChange(ChangeId id) {
+        TrackedChange tracked = changes.remove(id);
+        if (tracked != null) {
+            staleChanges.remove(tracked);
+            removeCursor(tracked);
+            tracked.dependentIds.forEach(this::markStale);
+        }
+    }
+
+    private void markStale(ChangeId id) {
+        TrackedChange tracked = changes.get(id);
+        if (tracked != null) {
+            staleChanges.add(tracked);
+        }
+    }
+
+    private void rebuildCursor(TrackedChange tracked) {
+        removeCursor(tracked);
+        // The head fails without a build if a stack ancestor does not land, so its paths are conditional on them all.
+        Set<PendingChange> ancestors = Set.copyOf(tracked.change.getPendingAncestors());
+        List<DependencyOutcomes<PendingChange>> outcomes = tracked.change.getDependencies().stream()
+                .map(dependency -> ancestors.contains(dependency)
+                        ? new DependencyOutcomes<>(dependency, 1)
+                        : getTracked(dependency).outcomes)
+                .toList();
+        HeadCursor cursor = new HeadCursor(
+                tracked.change,
+                new PathStream<>(StackOutcomes.groupByStack(
+                        outcomes, dependency -> findParentAmongDependencies(tracked.change, dependency))),
+                ancestors.size() * Math.log(BaselineRules.LAND_PROBABILITY));
+        tracked.cursor = cursor;
+        candidates.setPriority(cursor, cursor.getScore());
+    }
+
+    private static @Nullable PendingChange findParentAmongDependencies(PendingChange head, PendingChange dependency) {
+        PendingChange parent = dependency.getPendingParent();
+        return parent != null
+                        && Collections.binarySearch(head.getDependencies(), parent, PendingChange.QUEUE_ORDER) >= 0
+                ? parent
+                : null;
+    }
+
+    private void removeCursor(TrackedChange tracked) {
+        if (tracked.cursor != null) {
+            candidates.removeEntry(tracked.cursor);
+        }
+    }
+
+    private TrackedChange getTracked(PendingChange change) {
+        return Objects.requireNonNull(changes.get(change.getId()));
+    }
+
+    private static final class TrackedChange {
+        private final PendingChange change;
+        private final DependencyOutcomes<PendingChange> outcomes;
+        private final List<ChangeId> dependentIds = new ArrayList<>();
+        private @Nullable HeadCursor cursor;
+
+        TrackedChange(PendingChange change) {
+            this.change = change;
+            this.outcomes = new DependencyOutcomes<>(change, BaselineRules.LAND_PROBABILITY);
+        }
+    }
+}

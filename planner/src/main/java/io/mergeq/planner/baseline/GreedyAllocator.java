@@ -1,0 +1,54 @@
+package io.mergeq.planner.baseline;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.planner.enumeration.CandidateHeap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Spends every free slot on the best remaining candidate, and preempts only for the oldest change. */
+final class GreedyAllocator {
+    private final QueueView queue;
+
+    GreedyAllocator(QueueView queue) {
+        this.queue = queue;
+    }
+
+    List<Command> allocateSlots(CandidateHeap<HeadCursor> candidates) {
+        int freeSlotCount = queue.getLedger().getFreeSlotCount();
+        HeadCursor best = candidates.peekBest();
+        if (freeSlotCount == 0 && best != null) {
+            return preemptForOldestChange(best.getHead());
+        }
+        List<Command> commands = new ArrayList<>();
+        for (; best != null && commands.size() < freeSlotCount; best = candidates.peekBest()) {
+            commands.add(best.createCommand());
+            best.advanceCursor();
+            candidates.setPriority(best, best.getScore());
+        }
+        return commands;
+    }
+
+    /**
+     * Preempts the newest build if {@code head} is the oldest change and no slot is about to be refunded. The oldest
+     * change has no dependencies, so its only path has score 0 and wins every tie.
+     */
+    private List<Command> preemptForOldestChange(PendingChange head) {
+        if (!head.equals(queue.getPendingChanges().iterator().next())
+                || queue.getLedger().getChargedBuilds().size()
+                        != queue.getLedger().getBudget()) {
+            return List.of();
+        }
+        Build newestBuild = null;
+        for (Build build : queue.getLedger().getChargedBuilds()) {
+            if (build.getRecord().state() == BuildState.CANCELLING) {
+                return List.of();
+            }
+            newestBuild = build;
+        }
+        return newestBuild == null ? List.of() : List.of(new Command.PreemptBuild(newestBuild.getId()));
+    }
+}

@@ -1,0 +1,77 @@
+package io.mergeq.planner.baseline;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.MatchingFailure;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.VerdictRules;
+import io.mergeq.planner.enumeration.CandidateHeap;
+import io.mergeq.planner.enumeration.PathStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** One head's position in its path stream: the likeliest path that needs a build. */
+final class HeadCursor extends CandidateHeap.Entry {
+    private final PendingChange head;
+    private final PathStream<PendingChange> paths;
+    private final Set<Set<ChangeId>> coveredPaths = new HashSet<>();
+    private final double ancestorScore;
+    private int rank = -1;
+
+    HeadCursor(PendingChange head, PathStream<PendingChange> paths, double ancestorScore) {
+        super(head.getSequence());
+        this.head = head;
+        this.paths = paths;
+        this.ancestorScore = ancestorScore;
+        head.getRunningBuilds().forEach(this::markCovered);
+        // A failure whose assumptions held leaves its path uncovered, so that a second build confirms it.
+        List<Build> unconfirmedFailures = VerdictRules.findMatchingFailures(head).stream()
+                .map(MatchingFailure::build)
+                .toList();
+        for (Build build : head.getConclusiveBuilds()) {
+            if (!unconfirmedFailures.contains(build)) {
+                markCovered(build);
+            }
+        }
+        advanceCursor();
+    }
+
+    PendingChange getHead() {
+        return head;
+    }
+
+    /** Returns the score of the current path, or negative infinity if every path is covered. */
+    double getScore() {
+        return ancestorScore + paths.getScore(rank);
+    }
+
+    Command.FundBuild createCommand() {
+        return new Command.FundBuild(head.getId(), BuildKind.SPECULATIVE, getExcludedIds());
+    }
+
+    void advanceCursor() {
+        do {
+            rank++;
+        } while (!coveredPaths.isEmpty() && paths.hasRank(rank) && coveredPaths.remove(Set.copyOf(getExcludedIds())));
+    }
+
+    private List<ChangeId> getExcludedIds() {
+        List<ChangeId> ids = new ArrayList<>();
+        paths.forEachExcluded(rank, dependency -> ids.add(dependency.getId()));
+        return ids;
+    }
+
+    private void markCovered(Build build) {
+        if (build.isEligibleForLanding()) {
+            coveredPaths.add(head.getDependencies().stream()
+                    .filter(dependency -> !build.includesDependency(dependency))
+                    .map(PendingChange::getId)
+                    .collect(Collectors.toSet()));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.mergeq.planner.enumeration;
+
+import java.util.function.Consumer;
+
+/**
+ * The joint outcomes of a set of dependencies, in descending probability. Outcomes of probability 0 are omitted.
+ *
+ * @param <T> the type that identifies a dependency
+ */
+public interface OutcomeStream<T> {
+    /** Returns the log probability of the outcome at {@code rank}, or negative infinity past the last outcome. */
+    double getScore(int rank);
+
+    /** Passes to {@code consumer} each dependency that does not land in the outcome at {@code rank}. */
+    void forEachExcluded(int rank, Consumer<? super T> consumer);
+
+    default boolean hasRank(int rank) {
+        return getScore(rank) > Double.NEGATIVE_INFINITY;
+    }
+}

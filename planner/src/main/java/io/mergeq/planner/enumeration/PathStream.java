@@ -1,0 +1,133 @@
+package io.mergeq.planner.enumeration;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The combinations of independent outcome streams, enumerated lazily in descending probability.
+ *
+ * <p>The best combination takes rank 0 of every factor. Any other is a list of deviations from it, and costs the sum of
+ * their score losses. With the factors sorted by the loss of their first deviation, each combination has at most three
+ * successors, none better than itself: advance the last deviation by one rank, add a deviation in the next factor, or
+ * move a last deviation of rank 1 to the next factor. Every combination has exactly one predecessor, so k of them take
+ * O(k log k) after the sort, however many factors there are. Equal scores are ordered by creation.
+ */
+public final class PathStream<T> implements OutcomeStream<T> {
+    private final List<? extends OutcomeStream<T>> factors;
+    private final double bestScore;
+
+    /** The combinations of rank 1 and up that have been enumerated. */
+    private final List<Deviation> enumerated = new ArrayList<>();
+
+    private int[] factorOrder = new int[0];
+    private @Nullable PriorityQueue<Deviation> frontier;
+    private int createdCount;
+    private int expandedCount;
+    private long comparisonCount;
+
+    public PathStream(List<? extends OutcomeStream<T>> factors) {
+        this.factors = factors;
+        double score = 0;
+        for (int index = 0; index < factors.size(); index++) {
+            score += factors.get(index).getScore(0);
+        }
+        this.bestScore = score;
+    }
+
+    @Override
+    public double getScore(int rank) {
+        if (rank == 0) {
+            return bestScore;
+        }
+        return enumerateThrough(rank) ? bestScore - enumerated.get(rank - 1).totalLoss() : Double.NEGATIVE_INFINITY;
+    }
+
+    @Override
+    public void forEachExcluded(int rank, Consumer<? super T> consumer) {
+        int[] factorRanks = new int[factors.size()];
+        if (rank > 0 && enumerateThrough(rank)) {
+            for (Deviation deviation = enumerated.get(rank - 1); deviation != null; deviation = deviation.previous()) {
+                factorRanks[factorOrder[deviation.orderIndex()]] = deviation.factorRank();
+            }
+        }
+        for (int index = 0; index < factorRanks.length; index++) {
+            factors.get(index).forEachExcluded(factorRanks[index], consumer);
+        }
+    }
+
+    /** Returns the number of comparisons that this stream's heap has made. */
+    long getComparisonCount() {
+        return comparisonCount;
+    }
+
+    private boolean enumerateThrough(int rank) {
+        PriorityQueue<Deviation> heap = frontier;
+        if (heap == null) {
+            sortFactors();
+            heap = new PriorityQueue<>(this::compareDeviations);
+            frontier = heap;
+            offerDeviation(heap, null, 0, 1);
+        }
+        while (enumerated.size() < rank) {
+            // Successors are created only on demand, so that nested streams never look ahead of the requested rank.
+            if (expandedCount < enumerated.size()) {
+                offerSuccessors(heap, enumerated.get(expandedCount++));
+            }
+            Deviation best = heap.poll();
+            if (best == null) {
+                return false;
+            }
+            enumerated.add(best);
+        }
+        return true;
+    }
+
+    private void offerSuccessors(PriorityQueue<Deviation> heap, Deviation last) {
+        offerDeviation(heap, last.previous(), last.orderIndex(), last.factorRank() + 1);
+        if (last.factorRank() == 1) {
+            offerDeviation(heap, last.previous(), last.orderIndex() + 1, 1);
+        }
+        offerDeviation(heap, last, last.orderIndex() + 1, 1);
+    }
+
+    private void offerDeviation(
+            PriorityQueue<Deviation> heap, @Nullable Deviation previous, int orderIndex, int factorRank) {
+        if (orderIndex == factorOrder.length) {
+            return;
+        }
+        double loss = getLoss(factorOrder[orderIndex], factorRank);
+        if (loss < Double.POSITIVE_INFINITY) {
+            double totalLoss = previous == null ? loss : previous.totalLoss() + loss;
+            heap.add(new Deviation(previous, orderIndex, factorRank, totalLoss, createdCount++));
+        }
+    }
+
+    private double getLoss(int factorIndex, int factorRank) {
+        OutcomeStream<T> factor = factors.get(factorIndex);
+        return factor.getScore(0) - factor.getScore(factorRank);
+    }
+
+    private void sortFactors() {
+        double[] firstLosses = new double[factors.size()];
+        factorOrder = new int[factors.size()];
+        for (int index = 0; index < factorOrder.length; index++) {
+            factorOrder[index] = index;
+            firstLosses[index] = getLoss(index, 1);
+        }
+        DoubleArrays.quickSortIndirect(factorOrder, firstLosses);
+    }
+
+    private int compareDeviations(Deviation left, Deviation right) {
+        comparisonCount++;
+        int order = Double.compare(left.totalLoss(), right.totalLoss());
+        return order != 0 ? order : Integer.compare(left.creationIndex(), right.creationIndex());
+    }
+
+    /** The last deviation of a combination, linked to the deviations before it. */
+    private record Deviation(
+            @Nullable Deviation previous, int orderIndex, int factorRank, double totalLoss, int creationIndex) {}
+}

@@ -1,0 +1,120 @@
+package io.mergeq.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.InMemoryChangeHistory;
+import io.mergeq.core.Payload;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.Submission;
+import io.mergeq.core.Transition;
+import io.mergeq.core.Verdict;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A state machine with one large worker, driven by a planner. Tests decide every build result. */
+public final class PlannedQueue {
+    private static final SessionId SESSION = new SessionId("session");
+
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+    private final Policy policy;
+    private Planner planner;
+    private long nowMs;
+
+    public PlannedQueue(Policy policy, int budget) {
+        this.policy = policy;
+        replacePlanner();
+        applyCommand(new Command.InitializeQueue(budget));
+        applyCommand(new Command.OpenSession(SESSION, "worker", budget));
+    }
+
+    /** Rebuilds the planner from replicated state, as a restarted coordinator does. */
+    public void replacePlanner() {
+        planner = policy.createPlanner(
+                getView(),
+                history.getChanges().stream().map(FinalChange::outcome).toList());
+    }
+
+    public QueueView getView() {
+        return machine.getView();
+    }
+
+    public Planner getPlanner() {
+        return planner;
+    }
+
+    public PendingChange getChange(String id) {
+        return getView().findPendingChange(new ChangeId(id));
+    }
+
+    public Verdict findVerdict(String id) {
+        FinalChange change = history.findChange(new ChangeId(id));
+        return change == null ? null : change.outcome().verdict();
+    }
+
+    public void advanceTime(long durationMs) {
+        nowMs += durationMs;
+    }
+
+    public Transition applyCommand(Command command) {
+        Transition transition = machine.applyCommand(nowMs, command);
+        assertThat(transition.rejection()).as("rejection of %s", command).isNull();
+        planner.observeTransition(transition);
+        return transition;
+    }
+
+    public void submitChange(String id, String... targets) {
+        submitStackedChange(id, null, targets);
+    }
+
+    public void submitStackedChange(String id, String parent, String... targets) {
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(id), "author", "", List.of(targets), 10, parent == null ? null : new ChangeId(parent));
+        applyCommand(
+                new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "submitter", id)));
+    }
+
+    /** Plans one round, applies it, and returns its transitions. */
+    public List<Transition> runRound() {
+        return planner.planRound(nowMs).stream().map(this::applyCommand).toList();
+    }
+
+    public void runRoundsUntilIdle() {
+        for (int round = 0; !runRound().isEmpty(); round++) {
+            assertThat(round).as("rounds without a new event").isLessThan(1000);
+        }
+    }
+
+    public Build fundBuild(String head, BuildKind kind, String... excluded) {
+        Transition transition = applyCommand(new Command.FundBuild(
+                new ChangeId(head), kind, Stream.of(excluded).map(ChangeId::new).toList()));
+        BuildId id =
+                ((QueueEvent.BuildFunded) transition.events().get(0)).build().id();
+        return getView().getLedger().findChargedBuild(id);
+    }
+
+    public void finishBuild(Build build, BuildResult result, String... failedTargets) {
+        applyCommand(
+                new Command.FinishBuild(build.getId(), SESSION, new BuildReport(result, List.of(failedTargets), "")));
+    }
+
+    public List<Build> getChargedBuilds(BuildState state) {
+        return getView().getLedger().getChargedBuilds().stream()
+                .filter(build -> build.getRecord().state() == state)
+                .toList();
+    }
+}
