@@ -16,6 +16,8 @@ final class CommandRegistry {
         // Clients
 
         // Simulation
+        CLASS_NAMES.put("simulate", "simulation.SimulateCommand");
+        CLASS_NAMES.put("workload", "simulation.WorkloadCommand");
     }
 
     private CommandRegistry() {}

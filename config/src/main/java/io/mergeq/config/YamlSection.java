@@ -26,7 +26,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
  * Reads the fields of one YAML mapping. A missing, repeated, unknown or invalid field becomes a {@link ConfigException}
  * with the file, line and field; so does an {@link IllegalArgumentException} from a parser or section reader.
  */
-final class YamlSection {
+public final class YamlSection {
     private final Path file;
     private final String prefix;
     private final Node node;
@@ -49,7 +49,7 @@ final class YamlSection {
     }
 
     /** Reads {@code file}, whose {@code format} field must equal {@code format}. */
-    static <T> T readFile(Path file, String format, Function<YamlSection, T> reader) {
+    public static <T> T readFile(Path file, String format, Function<YamlSection, T> reader) {
         return new YamlSection(file, "", parseFile(file)).read("", section -> {
             String actual = section.require("format", Function.identity());
             if (!actual.equals(format)) {
@@ -76,7 +76,7 @@ final class YamlSection {
         }
     }
 
-    <T> Optional<T> find(String key, Function<String, T> parser) {
+    public <T> Optional<T> find(String key, Function<String, T> parser) {
         return findNode(key).map(value -> parseScalar(value, key, parser));
     }
 

@@ -38,7 +38,8 @@ public final class FieldChecks {
         requireRange(field, value, 0, MAX_SECONDS);
     }
 
-    private static String formatNumber(double value) {
+    /** Formats {@code value} without an exponent or trailing zeros. */
+    public static String formatNumber(double value) {
         return Double.isFinite(value)
                 ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
                 : String.valueOf(value);

@@ -83,16 +83,21 @@ public record SimulationSpec(
         }
     }
 
-    /** Returns a payload whose references are the {@code with} and {@code without} ids of the defects. */
+    /** Returns the {@code with} and {@code without} ids of the defects. */
+    public List<ChangeId> listReferences() {
+        return defects.isEmpty()
+                ? List.of()
+                : defects.stream()
+                        .flatMap(defect -> Stream.of(defect.with(), defect.without()))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .map(ChangeId::new)
+                        .toList();
+    }
+
     public Payload toPayload() {
-        List<ChangeId> references = defects.stream()
-                .flatMap(defect -> Stream.of(defect.with(), defect.without()))
-                .filter(Objects::nonNull)
-                .distinct()
-                .map(ChangeId::new)
-                .toList();
         try {
-            return new Payload(PAYLOAD_TYPE, MAPPER.writeValueAsString(this), references);
+            return new Payload(PAYLOAD_TYPE, MAPPER.writeValueAsString(this), listReferences());
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -1,0 +1,51 @@
+package io.mergeq.simulator.check;
+
+import static io.mergeq.simulator.check.ViolationException.require;
+
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildResult;
+import java.util.stream.Stream;
+
+/** Checks that each failed change has evidence against it, and no matching pass. */
+final class FailureCheck implements PromiseCheck {
+    @Override
+    public Promise getPromise() {
+        return new Promise("failures", "A change fails only on its own matching build or with its stack parent");
+    }
+
+    @Override
+    public void onChangeFailed(LoggedChange change, String reason) {
+        if (change.parent != null && change.parent.isFinalWithoutLanding()) {
+            return;
+        }
+        if (reason.equals("builds_lost")) {
+            require(
+                    getBuilds(change, BuildResult.LOST)
+                                    .filter(LoggedBuild::matchesOutcomes)
+                                    .count()
+                            > 1,
+                    "change %s fails without repeatedly lost builds",
+                    change);
+        } else {
+            require(
+                    getBuilds(change, BuildResult.FAILED).anyMatch(FailureCheck::isMatchingFailure),
+                    "change %s fails without a failed build whose assumptions hold",
+                    change);
+        }
+        require(
+                getBuilds(change, BuildResult.PASSED)
+                        .noneMatch(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes()),
+                "change %s fails despite a passed build whose assumptions hold",
+                change);
+    }
+
+    private static boolean isMatchingFailure(LoggedBuild build) {
+        return build.matchesOutcomes()
+                || build.failedTargets.stream()
+                        .anyMatch(target -> build.head.targets.contains(target) && build.matchesOutcomesOn(target));
+    }
+
+    private static Stream<LoggedBuild> getBuilds(LoggedChange change, BuildResult result) {
+        return change.finishedBuilds.stream().filter(build -> build.result == result);
+    }
+}

@@ -1,0 +1,53 @@
+package io.mergeq.simulator.check;
+
+import static io.mergeq.simulator.check.ViolationException.require;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.FinalState;
+import org.jspecify.annotations.Nullable;
+
+/** P1. It also ensures that every change id that the other checks resolve is known. */
+final class FinalStateCheck implements PromiseCheck {
+    private final LogState state;
+
+    FinalStateCheck(LogState state) {
+        this.state = state;
+    }
+
+    @Override
+    public Promise getPromise() {
+        return new Promise("P1", "Every accepted change ends in exactly one final state");
+    }
+
+    @Override
+    public void onEvent(LogEvent event) {
+        if (event instanceof LogEvent.ChangeAccepted accepted) {
+            require(!state.changes.containsKey(accepted.change()), "change %s is accepted twice", accepted.change());
+            requireAccepted(accepted.parent());
+            return;
+        }
+        requireAccepted(event.findChangeId());
+        if (event instanceof LogEvent.BuildFunded funded) {
+            funded.assumesLanded().forEach(this::requireAccepted);
+            funded.assumesNotLanded().forEach(this::requireAccepted);
+        }
+    }
+
+    @Override
+    public void onChangeResolved(LoggedChange change, FinalState finalState) {
+        require(change.isPending(), "change %s is already final", change);
+    }
+
+    @Override
+    public void onLogEnd() {
+        require(
+                state.pendingChanges.isEmpty(),
+                "%d changes are not final, including %s",
+                state.pendingChanges.size(),
+                state.pendingChanges.stream().limit(3).toList());
+    }
+
+    private void requireAccepted(@Nullable String changeId) {
+        require(changeId == null || state.changes.containsKey(changeId), "change %s was never accepted", changeId);
+    }
+}

@@ -1,0 +1,88 @@
+package io.mergeq.simulator.check;
+
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FinalState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The queue as the events so far describe it. Dependencies are derived from targets, not taken from the log. */
+final class LogState {
+    final Map<String, LoggedChange> changes = new HashMap<>();
+    final Set<LoggedChange> pendingChanges = new LinkedHashSet<>();
+    final Map<String, LoggedBuild> chargedBuilds = new LinkedHashMap<>();
+    double nowS;
+
+    private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
+
+    /** Returns a change that is known to be accepted. */
+    LoggedChange getChange(String id) {
+        return Objects.requireNonNull(changes.get(id));
+    }
+
+    /** Returns a build that is known to hold a slot. */
+    LoggedBuild getChargedBuild(String id) {
+        return Objects.requireNonNull(chargedBuilds.get(id));
+    }
+
+    boolean isLanded(String changeId) {
+        LoggedChange change = changes.get(changeId);
+        return change != null && change.isLanded();
+    }
+
+    void addChange(LoggedChange change) {
+        change.pendingDependencies.addAll(
+                change.targets.contains(ChangeSpec.ALL_TARGETS)
+                        ? pendingChanges
+                        : getPendingChanges(ChangeSpec.ALL_TARGETS));
+        for (String target : change.targets) {
+            change.pendingDependencies.addAll(getPendingChanges(target));
+            getPendingChanges(target).add(change);
+        }
+        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.add(change));
+        changes.put(change.id, change);
+        pendingChanges.add(change);
+    }
+
+    void resolveChange(LoggedChange change, FinalState finalState) {
+        change.finalState = finalState;
+        pendingChanges.remove(change);
+        change.targets.forEach(target -> getPendingChanges(target).remove(change));
+        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.remove(change));
+        change.pendingDependents.forEach(dependent -> dependent.pendingDependencies.remove(change));
+        change.pendingDependencies.clear();
+        change.pendingDependents.clear();
+        change.finishedBuilds.clear();
+    }
+
+    void addBuild(LoggedBuild build) {
+        chargedBuilds.put(build.id, build);
+        build.head.runningBuilds.add(build);
+        build.head.fundedBuildCount++;
+    }
+
+    void requestCancel(LoggedBuild build) {
+        if (build.head.runningBuilds.remove(build)) {
+            build.cancelRequestedAtS = nowS;
+        }
+    }
+
+    void finishBuild(LoggedBuild build, BuildResult result, List<String> failedTargets) {
+        build.result = result;
+        build.failedTargets = failedTargets;
+        chargedBuilds.remove(build.id);
+        build.head.runningBuilds.remove(build);
+        if (build.head.isPending() && result != BuildResult.CANCELLED) {
+            build.head.finishedBuilds.add(build);
+        }
+    }
+
+    private Set<LoggedChange> getPendingChanges(String target) {
+        return pendingByTarget.computeIfAbsent(target, unused -> new LinkedHashSet<>());
+    }
+}
