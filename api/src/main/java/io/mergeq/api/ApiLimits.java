@@ -1,0 +1,18 @@
+package io.mergeq.api;
+
+/** The limits of the HTTP API that cannot be configured. Lengths are in UTF-16 code units. */
+public final class ApiLimits {
+    public static final int MAX_JSON_DEPTH = 16;
+    public static final int MAX_ID_LENGTH = 200;
+    public static final int MAX_AUTHOR_LENGTH = 320;
+    public static final int MAX_TITLE_LENGTH = 1_000;
+    public static final int MAX_TARGET_LENGTH = 1_000;
+    public static final int MAX_DEFECT_COUNT = 2_000;
+    public static final int MAX_REQUESTS_IN_FLIGHT = 256;
+    public static final int MAX_LONG_POLLS = 20_000;
+    public static final int MAX_CHANGE_PAGE_SIZE = 1_000;
+    public static final int MAX_EVENT_PAGE_SIZE = 10_000;
+    public static final int MAX_WAIT_MS = 25_000;
+
+    private ApiLimits() {}
+}

@@ -1,0 +1,22 @@
+package io.mergeq.api;
+
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.CancelReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One build of a change. {@code result} and {@code finishedAtMs} are absent while it holds its slot. */
+public record BuildDetail(
+        String id,
+        BuildKind kind,
+        BuildState state,
+        List<String> assumesLanded,
+        List<String> assumesNotLanded,
+        String worker,
+        long fundedAtMs,
+        @Nullable Long finishedAtMs,
+        @Nullable BuildResult result,
+        List<String> failedTargets,
+        @Nullable CancelReason cancelReason) {}

@@ -1,0 +1,27 @@
+package io.mergeq.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change. It never holds the executor's payload.
+ *
+ * @param sequence the index in acceptance order
+ * @param dependencies the unresolved dependencies in queue order
+ * @param builds the retained builds in funding order; for a final change, as they were when it became final
+ * @param verdict absent while the change is pending
+ */
+public record ChangeDetail(
+        String id,
+        ChangeState state,
+        long sequence,
+        String author,
+        String title,
+        List<String> targets,
+        int linesChanged,
+        @Nullable String parent,
+        long acceptedAtMs,
+        @Nullable Long resolvedAtMs,
+        List<String> dependencies,
+        List<BuildDetail> builds,
+        @Nullable VerdictDetail verdict) {}

@@ -1,0 +1,19 @@
+package io.mergeq.api;
+
+import io.mergeq.core.FinalState;
+
+/** The state of an accepted change. */
+public enum ChangeState {
+    PENDING,
+    LANDED,
+    FAILED,
+    CANCELLED;
+
+    public static ChangeState of(FinalState state) {
+        return valueOf(state.name());
+    }
+
+    public boolean isFinal() {
+        return this != PENDING;
+    }
+}

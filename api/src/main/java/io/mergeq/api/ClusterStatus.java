@@ -1,0 +1,11 @@
+package io.mergeq.api;
+
+import java.util.List;
+
+/**
+ * The coordinator that answered, and the open worker sessions.
+ */
+public record ClusterStatus(NodeStatus node, List<WorkerStatus> workers) {
+    /** One worker session. {@code buildCount} counts its running and cancelling builds. */
+    public record WorkerStatus(String name, int slotCount, int buildCount, boolean suspected, boolean drained) {}
+}

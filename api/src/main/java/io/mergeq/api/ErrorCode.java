@@ -1,0 +1,44 @@
+package io.mergeq.api;
+
+/** The machine-readable cause of a failed request. */
+public enum ErrorCode {
+    INVALID_REQUEST(400, 2),
+    UNAUTHENTICATED(401, 2),
+    PERMISSION_DENIED(403, 1),
+    NOT_FOUND(404, 1),
+    METHOD_NOT_ALLOWED(405, 2),
+    /** The id was already submitted with different content. */
+    CONFLICTING_CONTENT(409, 2),
+    /** The change has already landed or failed. */
+    CHANGE_FINAL(409, 1),
+    /** The events after the cursor are no longer retained. */
+    CURSOR_EXPIRED(410, 1),
+    REQUEST_TOO_LARGE(413, 2),
+    QUEUE_FULL(429, 3),
+    OVERLOADED(429, 3),
+    INTERNAL(500, 3),
+    /** No quorum was reached in time. A write may or may not have taken effect. */
+    UNAVAILABLE(503, 3);
+
+    private final int httpStatus;
+    private final int exitStatus;
+
+    ErrorCode(int httpStatus, int exitStatus) {
+        this.httpStatus = httpStatus;
+        this.exitStatus = exitStatus;
+    }
+
+    public int getHttpStatus() {
+        return httpStatus;
+    }
+
+    /** Returns the exit status of a command that ends with this error. */
+    public int getExitStatus() {
+        return exitStatus;
+    }
+
+    /** Returns whether the same request may succeed later or on another coordinator. */
+    public boolean isRetryable() {
+        return this == QUEUE_FULL || this == OVERLOADED || this == UNAVAILABLE;
+    }
+}

@@ -1,0 +1,27 @@
+package io.mergeq.api;
+
+import io.mergeq.core.LandingPause;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The size of the queue and the use of its budget.
+ *
+ * @param timeMs the time of the latest command, on the leader's clock
+ * @param budget the requested bound on running plus cancelling builds
+ * @param workerSlotCount the slots of all open worker sessions
+ * @param landingPause absent unless landing is paused
+ * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
+ */
+public record QueueSummary(
+        long timeMs,
+        int pendingCount,
+        long landedCount,
+        long failedCount,
+        long cancelledCount,
+        int budget,
+        int runningBuildCount,
+        int cancellingBuildCount,
+        int workerCount,
+        long workerSlotCount,
+        @Nullable LandingPause landingPause,
+        long eventCursor) {}

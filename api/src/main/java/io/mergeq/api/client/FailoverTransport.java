@@ -1,0 +1,136 @@
+package io.mergeq.api.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Retries a request on the coordinators in rotation, starting with the one that last answered. It is thread-safe.
+ *
+ * <p>The attempt timeout starts short, so that a paused coordinator costs little. It doubles whenever as many attempts
+ * have timed out as there are coordinators, so that a request to a slow cluster still completes.
+ */
+final class FailoverTransport {
+    private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofMillis(800);
+    private static final Duration MAX_ATTEMPT_TIMEOUT = INITIAL_ATTEMPT_TIMEOUT.multipliedBy(16);
+    private static final long MIN_BACKOFF_MS = 50;
+
+    private final List<URI> coordinators;
+    private final HttpTransport transport;
+    private final Duration retryTimeout;
+    private volatile int preferredIndex;
+
+    FailoverTransport(List<URI> coordinators, int preferredIndex, HttpTransport transport, Duration retryTimeout) {
+        this.coordinators = List.copyOf(coordinators);
+        this.preferredIndex = preferredIndex;
+        this.transport = transport;
+        this.retryTimeout = retryTimeout;
+    }
+
+    /** Returns the first successful response. Throws the first error that is not retryable, or else the last error. */
+    <T> T sendRequest(ApiRequest request, Class<T> responseType) {
+        long startNanos = System.nanoTime();
+        Duration attemptTimeout = INITIAL_ATTEMPT_TIMEOUT;
+        int timeoutCount = 0;
+        Map<URI, ApiError> errors = new LinkedHashMap<>();
+        // A coordinator that timed out is skipped for one attempt timeout, while the others elect a leader.
+        long[] skipUntilNanos = new long[coordinators.size()];
+        int firstIndex = preferredIndex;
+        while (true) {
+            long backoffMs = MIN_BACKOFF_MS;
+            for (int offset = 0; offset < coordinators.size(); offset++) {
+                int index = (firstIndex + offset) % coordinators.size();
+                if (System.nanoTime() - startNanos < skipUntilNanos[index]) {
+                    continue;
+                }
+                URI coordinator = coordinators.get(index);
+                try {
+                    T response = parseResponse(
+                            transport.sendRequest(coordinator, request, attemptTimeout.plus(request.serverWait())),
+                            responseType);
+                    preferredIndex = index;
+                    return response;
+                } catch (ApiException e) {
+                    if (!e.getCode().isRetryable()) {
+                        preferredIndex = index;
+                        throw e;
+                    }
+                    errors.put(coordinator, e.getError());
+                    backoffMs = Math.max(
+                            backoffMs, Objects.requireNonNullElse(e.getError().retryAfterMs(), 0L));
+                } catch (IOException e) {
+                    errors.put(coordinator, convertFailure(e));
+                    if (e instanceof SocketTimeoutException) {
+                        skipUntilNanos[index] = System.nanoTime() - startNanos + INITIAL_ATTEMPT_TIMEOUT.toNanos();
+                        if (++timeoutCount % coordinators.size() == 0
+                                && attemptTimeout.compareTo(MAX_ATTEMPT_TIMEOUT) < 0) {
+                            attemptTimeout = attemptTimeout.multipliedBy(2);
+                        }
+                    }
+                }
+            }
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            if (elapsed.plusMillis(backoffMs).compareTo(retryTimeout) >= 0) {
+                throw combineErrors(errors);
+            }
+            sleepWithJitter(backoffMs);
+        }
+    }
+
+    private static <T> T parseResponse(HttpTransport.Response response, Class<T> type) throws IOException {
+        try {
+            if (response.status() < HttpURLConnection.HTTP_MULT_CHOICE) {
+                return ApiJson.MAPPER.readValue(response.body(), type);
+            }
+            ApiError error = ApiJson.MAPPER.readValue(response.body(), ApiError.class);
+            if (error != null && error.code() != null) {
+                throw new ApiException(error);
+            }
+            throw new IOException("HTTP status " + response.status() + " without an error code");
+        } catch (JsonProcessingException e) {
+            throw new IOException("HTTP status " + response.status() + " with an unexpected body", e);
+        }
+    }
+
+    private static ApiError convertFailure(IOException failure) {
+        return new ApiError(
+                ErrorCode.UNAVAILABLE,
+                Objects.requireNonNullElseGet(failure.getMessage(), failure::toString),
+                null,
+                null);
+    }
+
+    /** A refusal because of load says more than the unavailability of other coordinators. */
+    private static ApiException combineErrors(Map<URI, ApiError> errors) {
+        StringJoiner message = new StringJoiner("; ", "no coordinator served the request (", ")");
+        for (Map.Entry<URI, ApiError> entry : errors.entrySet()) {
+            if (entry.getValue().code() != ErrorCode.UNAVAILABLE) {
+                return new ApiException(entry.getValue());
+            }
+            message.add(entry.getKey() + ": " + entry.getValue().message());
+        }
+        return new ApiException(ErrorCode.UNAVAILABLE, message.toString());
+    }
+
+    private static void sleepWithJitter(long delayMs) {
+        try {
+            Thread.sleep(delayMs + ThreadLocalRandom.current().nextLong(delayMs / 4));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the request was interrupted");
+        }
+    }
+}

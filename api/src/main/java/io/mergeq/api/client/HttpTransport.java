@@ -1,0 +1,86 @@
+package io.mergeq.api.client;
+
+import io.mergeq.api.ApiJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one request to one coordinator. */
+final class HttpTransport {
+    private static final ExecutorService EXECUTOR = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "http-client");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    private final String token;
+    private final @Nullable SSLSocketFactory socketFactory;
+
+    record Response(int status, String body) {}
+
+    HttpTransport(String token, @Nullable SSLSocketFactory socketFactory) {
+        this.token = token;
+        this.socketFactory = socketFactory;
+    }
+
+    /**
+     * Returns the response, whatever its status, within {@code timeout}.
+     *
+     * <p>HttpURLConnection has no write timeout, and a large body blocks once a paused server's socket buffer is full.
+     * The exchange therefore runs on another thread.
+     */
+    Response sendRequest(URI coordinator, ApiRequest request, Duration timeout) throws IOException {
+        int timeoutMs = Math.toIntExact(timeout.toMillis());
+        Future<Response> response = EXECUTOR.submit(() -> exchangeMessages(coordinator, request, timeoutMs));
+        try {
+            return response.get(timeoutMs, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            throw new SocketTimeoutException("no response within " + timeoutMs + " ms");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the request was interrupted", e);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        }
+    }
+
+    private Response exchangeMessages(URI coordinator, ApiRequest request, int timeoutMs) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection)
+                coordinator.resolve(request.target()).toURL().openConnection();
+        if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
+            secureConnection.setSSLSocketFactory(socketFactory);
+        }
+        connection.setConnectTimeout(
+                Math.toIntExact(timeoutMs - request.serverWait().toMillis()));
+        connection.setReadTimeout(timeoutMs);
+        connection.setInstanceFollowRedirects(false);
+        connection.setRequestMethod(request.method());
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty("Accept", "application/json");
+        Object body = request.body();
+        if (body != null) {
+            connection.setRequestProperty("Content-Type", "application/json");
+            connection.setDoOutput(true);
+            ApiJson.MAPPER.writeValue(connection.getOutputStream(), body);
+        }
+        int status = connection.getResponseCode();
+        try (InputStream input = status >= HttpURLConnection.HTTP_BAD_REQUEST
+                ? connection.getErrorStream()
+                : connection.getInputStream()) {
+            return new Response(status, input == null ? "" : new String(input.readAllBytes(), StandardCharsets.UTF_8));
+        }
+    }
+}

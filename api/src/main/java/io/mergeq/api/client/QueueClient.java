@@ -1,0 +1,118 @@
+package io.mergeq.api.client;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.EventPage;
+import io.mergeq.api.NodeStatus;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.SubmitRequest;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.TextChecks;
+import io.mergeq.config.ClientConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of a cluster. Every request is idempotent, and is retried on the other coordinators until the
+ * retry timeout. A failed call throws an {@link ApiException}; after {@link ErrorCode#UNAVAILABLE}, a write may or may
+ * not have taken effect.
+ */
+public final class QueueClient {
+    public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration NODE_STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+    private final HttpTransport http;
+    private final FailoverTransport transport;
+
+    public QueueClient(ClientConfig config) {
+        this(config, DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /** Creates a client that starts with a random coordinator, which spreads clients over the cluster. */
+    public QueueClient(ClientConfig config, Duration retryTimeout) {
+        http = new HttpTransport(
+                config.token().value(),
+                config.tls()
+                        .map(tls -> tls.createSslContext().getSocketFactory())
+                        .orElse(null));
+        int firstIndex = ThreadLocalRandom.current().nextInt(config.urls().size());
+        transport = new FailoverTransport(config.urls(), firstIndex, http, retryTimeout);
+    }
+
+    /** Returns once a quorum has the change on disk. */
+    public SubmitResponse submitChange(SubmitRequest request) {
+        return transport.sendRequest(ApiRequest.createPost("/v1/changes", request), SubmitResponse.class);
+    }
+
+    public ChangeDetail getChange(String id) {
+        return getChange(id, Duration.ZERO);
+    }
+
+    /** Returns the change as soon as it is final, or as it is after {@code wait}. */
+    public ChangeDetail getChange(String id, Duration wait) {
+        return transport.sendRequest(ApiRequest.createGet(getChangePath(id)).withServerWait(wait), ChangeDetail.class);
+    }
+
+    /** Returns the pending changes in queue order, followed by the final ones, newest first. */
+    public ChangePage listChanges(ChangeFilter filter, @Nullable String cursor, int limit) {
+        return transport.sendRequest(
+                ApiRequest.createGet("/v1/changes")
+                        .withParameter("state", filter.state())
+                        .withParameter("author", filter.author())
+                        .withParameter("target", filter.target())
+                        .withParameter("cursor", cursor)
+                        .withParameter("limit", limit),
+                ChangePage.class);
+    }
+
+    /** Cancels a pending change. It also succeeds for a change that is already cancelled. */
+    public ChangeDetail cancelChange(String id) {
+        return transport.sendRequest(
+                ApiRequest.createPost(getChangePath(id) + "/cancel", Map.of()), ChangeDetail.class);
+    }
+
+    public QueueSummary getQueueSummary() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/queue"), QueueSummary.class);
+    }
+
+    /** Returns the events after {@code cursor}. If there are none, it waits up to {@code wait} for one. */
+    public EventPage getEvents(long cursor, int limit, Duration wait) {
+        return transport.sendRequest(
+                ApiRequest.createGet("/v1/events")
+                        .withParameter("cursor", cursor)
+                        .withParameter("limit", limit)
+                        .withServerWait(wait),
+                EventPage.class);
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/cluster"), ClusterStatus.class);
+    }
+
+    /** Returns the status of the coordinator at {@code url}, ready or not, in one attempt. */
+    public NodeStatus getNodeStatus(URI url) {
+        try {
+            return ApiJson.MAPPER.readValue(
+                    http.sendRequest(url, ApiRequest.createGet("/healthz"), NODE_STATUS_TIMEOUT)
+                            .body(),
+                    NodeStatus.class);
+        } catch (IOException e) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, url + ": " + e.getMessage());
+        }
+    }
+
+    private static String getChangePath(String id) {
+        TextChecks.checkId("id", id);
+        return "/v1/changes/" + ApiRequest.encodeComponent(id);
+    }
+}
