@@ -1,0 +1,37 @@
+package io.mergeq.coordinator;
+
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Rejection;
+import io.mergeq.planner.Planner;
+import io.mergeq.replication.ReplicationStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The queue as any coordinator serves it. Methods are thread-safe and do not block. Futures fail with a
+ * {@link ServiceUnavailableException} within a few seconds, and complete on internal threads that must not be blocked.
+ */
+public interface QueueService {
+    /** A read of the live state. It runs on the state thread, so it must be short and return immutable copies. */
+    interface StateReader<T> {
+        T readState(QueueView queue, Planner planner);
+    }
+
+    /** Commits {@code command} through the leader, and returns its rejection if the state machine refused it. */
+    CompletableFuture<Optional<Rejection>> executeCommand(Command command);
+
+    /** Runs {@code reader} once every command committed before this call is applied here. Its exception fails the future. */
+    <T> CompletableFuture<T> readState(StateReader<T> reader);
+
+    /** Returns the local final changes and events. A query that follows a {@link #readState} is linearizable. */
+    HistoryReader getHistory();
+
+    /** Completes normally when the local history has an event after {@code sequence}, or after {@code timeout}. */
+    CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout);
+
+    /** Returns this node's own view of the cluster, without contacting other nodes. */
+    ReplicationStatus getNodeStatus();
+}

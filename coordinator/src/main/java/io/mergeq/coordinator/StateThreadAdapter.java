@@ -1,0 +1,58 @@
+package io.mergeq.coordinator;
+
+import io.mergeq.coordinator.control.Proposal;
+import io.mergeq.coordinator.control.QueueReplica;
+import io.mergeq.coordinator.storage.PreparedSnapshot;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.LogStateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves the log's calls to the state thread. It waits for each, so that committed entries cannot pile up in memory. */
+final class StateThreadAdapter implements LogStateMachine<Proposal> {
+    private final ThreadEventLoop loop;
+    private final QueueReplica replica;
+    private final QueueStore store;
+
+    StateThreadAdapter(ThreadEventLoop loop, QueueReplica replica, QueueStore store) {
+        this.loop = loop;
+        this.replica = replica;
+        this.store = store;
+    }
+
+    @Override
+    public void applyEntries(List<CommittedEntry<Proposal>> entries) {
+        loop.executeAndWait(() -> replica.applyEntries(entries));
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        loop.execute(() -> replica.setLeaderTerm(term));
+    }
+
+    @Override
+    public void onLeaderStop() {
+        loop.execute(() -> replica.setLeaderTerm(null));
+    }
+
+    @Override
+    public void saveSnapshot(Path directory) throws IOException {
+        CompletableFuture<PreparedSnapshot> snapshot = new CompletableFuture<>();
+        loop.executeAndWait(() -> snapshot.complete(store.prepareSnapshot()));
+        snapshot.join().writeTo(directory);
+    }
+
+    @Override
+    public void loadSnapshot(Path directory) {
+        loop.executeAndWait(() -> replica.loadSnapshot(directory));
+    }
+
+    @Override
+    public void onFatalError(Throwable cause) {
+        loop.stopWithError(cause);
+    }
+}

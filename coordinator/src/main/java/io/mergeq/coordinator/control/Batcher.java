@@ -1,0 +1,51 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.protocol.loop.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects items for {@code delayMs} after the first, or until their weight reaches {@code maxWeight}. */
+final class Batcher<T> {
+    private final EventLoop loop;
+    private final long delayMs;
+    private final long maxWeight;
+    private final Consumer<List<T>> batchConsumer;
+    private final List<T> items = new ArrayList<>();
+    private EventLoop.@Nullable Timer timer;
+    private long totalWeight;
+
+    Batcher(EventLoop loop, long delayMs, long maxWeight, Consumer<List<T>> batchConsumer) {
+        this.loop = loop;
+        this.delayMs = delayMs;
+        this.maxWeight = maxWeight;
+        this.batchConsumer = batchConsumer;
+    }
+
+    void addItem(T item, long weight) {
+        items.add(item);
+        totalWeight += weight;
+        scheduleFlush();
+        if (totalWeight >= maxWeight) {
+            flushBatch();
+        }
+    }
+
+    /** Ensures that a batch follows, even an empty one. */
+    void scheduleFlush() {
+        if (timer == null) {
+            timer = loop.scheduleTask(delayMs, this::flushBatch);
+        }
+    }
+
+    private void flushBatch() {
+        Objects.requireNonNull(timer).cancel();
+        timer = null;
+        List<T> batch = List.copyOf(items);
+        items.clear();
+        totalWeight = 0;
+        batchConsumer.accept(batch);
+    }
+}

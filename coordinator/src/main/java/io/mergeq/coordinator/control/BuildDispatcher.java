@@ -1,0 +1,103 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildSpec;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.WorkerMessage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tells the workers that are connected to this coordinator what the committed state asks of them. It needs no leadership:
+ * a stale message is harmless, because a worker starts a build at most once and only under a lease.
+ */
+final class BuildDispatcher {
+    private final QueueStore store;
+    private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
+    private final Map<WorkerStream, SessionId> sessionsByStream = new HashMap<>();
+
+    BuildDispatcher(QueueStore store) {
+        this.store = store;
+    }
+
+    void attachStream(SessionId session, WorkerStream stream) {
+        detachStream(stream);
+        sessionsByStream.put(stream, session);
+        streamsBySession.put(session, stream);
+    }
+
+    void detachStream(WorkerStream stream) {
+        SessionId session = sessionsByStream.remove(stream);
+        if (session != null) {
+            streamsBySession.remove(session, stream);
+        }
+    }
+
+    void observeEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFunded funded) {
+            WorkerStream stream = streamsBySession.get(funded.build().session());
+            Build build = getLedger().findChargedBuild(funded.build().id());
+            if (stream != null && build != null && isRunning(build)) {
+                sendStart(stream, build);
+            }
+        } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
+            BuildSpec build = cancel.build();
+            WorkerStream stream = streamsBySession.get(build.session());
+            if (stream != null) {
+                stream.sendMessage(new CoordinatorMessage.CancelBuild(build.session(), build.id()));
+            }
+        }
+    }
+
+    /**
+     * Sends the lease with the session's full build list, then the running builds that the worker does not know. The local
+     * state must include every entry that was committed before {@code heartbeat} was sent.
+     */
+    void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat, long leaseMs) {
+        List<Build> builds = getLedger().getSessionBuilds(heartbeat.session());
+        long lastBuildId = Stream.concat(
+                        heartbeat.knownBuilds().stream(), builds.stream().map(Build::getId))
+                .mapToLong(BuildId::value)
+                .max()
+                .orElse(0);
+        Map<Boolean, List<Build>> buildsByRunning =
+                builds.stream().collect(Collectors.partitioningBy(BuildDispatcher::isRunning));
+        List<Build> runningBuilds = buildsByRunning.getOrDefault(true, List.of());
+        stream.sendMessage(new CoordinatorMessage.GrantLease(
+                heartbeat.session(),
+                heartbeat.sentAtMs(),
+                leaseMs,
+                lastBuildId,
+                runningBuilds.stream().map(Build::getId).toList(),
+                buildsByRunning.getOrDefault(false, List.of()).stream()
+                        .map(Build::getId)
+                        .toList()));
+        Set<BuildId> knownBuilds = Set.copyOf(heartbeat.knownBuilds());
+        runningBuilds.stream()
+                .filter(build -> !knownBuilds.contains(build.getId()))
+                .forEach(build -> sendStart(stream, build));
+    }
+
+    SlotLedger getLedger() {
+        return store.getView().getLedger();
+    }
+
+    private void sendStart(WorkerStream stream, Build build) {
+        stream.sendMessage(
+                new CoordinatorMessage.StartBuild(build.getSpec().session(), store.createBuildRequest(build)));
+    }
+
+    private static boolean isRunning(Build build) {
+        return build.getRecord().state() == BuildState.RUNNING;
+    }
+}

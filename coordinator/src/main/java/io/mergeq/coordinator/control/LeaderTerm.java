@@ -1,0 +1,103 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.peer.RenewalResult;
+import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.replication.ReplicatedLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
+final class LeaderTerm implements LeaderService {
+    private final long term;
+    private final EventLoop loop;
+    private final ReplicatedLog<Proposal> log;
+    private final QueueClock clock;
+    private final ControlSettings settings;
+    private final CommandBatcher commands;
+    private final PlanningLoop planning;
+    private final LeaseManager leases;
+    private boolean queueInitialized;
+    private boolean stopped;
+
+    LeaderTerm(long term, EventLoop loop, ReplicatedLog<Proposal> log, QueueReplica replica, ControlSettings settings) {
+        this.term = term;
+        this.loop = loop;
+        this.log = log;
+        this.clock = replica.getClock();
+        this.settings = settings;
+        this.commands = new CommandBatcher(loop, this::proposeEntry);
+        this.planning = new PlanningLoop(loop, clock, replica.getPlanner(), commands);
+        this.leases = new LeaseManager(
+                loop, settings, replica.getStore().getView().getLedger(), () -> log.confirmLeadership(term), commands);
+    }
+
+    void start() {
+        handleTick();
+        planning.requestRound();
+    }
+
+    void stop() {
+        stopped = true;
+        planning.stop();
+    }
+
+    void observeEvent(QueueEvent event) {
+        leases.observeEvent(event);
+        planning.requestRound();
+        if (event instanceof QueueEvent.BuildFunded || event instanceof QueueEvent.BuildCancelRequested) {
+            // Followers dispatch this event, and learn that it is committed only from the next entry or Raft heartbeat.
+            commands.scheduleBatch();
+        }
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> batch) {
+        List<CompletableFuture<Optional<Rejection>>> results =
+                batch.stream().map(commands::executeCommand).toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> results.stream().map(CompletableFuture::join).toList());
+    }
+
+    @Override
+    public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
+        return log.confirmLeadership(term).thenApplyAsync(unused -> grantLeases(sessions), loop);
+    }
+
+    private RenewalResult grantLeases(List<SessionId> sessions) {
+        if (stopped) {
+            throw new ServiceUnavailableException(
+                    ServiceUnavailableException.Reason.UNAVAILABLE, "term " + term + " has ended");
+        }
+        return leases.grantLeases(sessions);
+    }
+
+    private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<Command> batch) {
+        Proposal proposal = new Proposal(new CompletableFuture<>());
+        byte[] entry = LogEntryCodec.encodeEntry(new LogEntry(clock.getNowMs(), batch));
+        return log.propose(term, entry, proposal).thenCompose(index -> proposal.results());
+    }
+
+    private void handleTick() {
+        if (stopped) {
+            return;
+        }
+        if (!queueInitialized) {
+            queueInitialized = true;
+            loop.handleCompletion(
+                    commands.executeCommand(new Command.InitializeQueue(settings.initialBudget())),
+                    rejection -> {},
+                    error -> queueInitialized = false);
+        }
+        leases.handleTick();
+        loop.scheduleTask(LeaseManager.TICK_MS, this::handleTick);
+    }
+}

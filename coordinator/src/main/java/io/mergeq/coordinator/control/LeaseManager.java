@@ -1,0 +1,127 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.peer.RenewalResult;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Grants leases, and suspects and expires silent sessions, for one leader term.
+ *
+ * <p>Silence is counted in ticks, which are at least {@link #TICK_MS} apart. A tick counts only if a quorum has confirmed
+ * the leader since the last counted one, so neither a pause of the leader nor a loss of quorum counts against a worker.
+ */
+final class LeaseManager {
+    static final long TICK_MS = 250;
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
+
+    private final EventLoop loop;
+    private final ControlSettings settings;
+    private final SlotLedger ledger;
+    private final Supplier<CompletableFuture<Void>> leadershipCheck;
+    private final CommandExecutor commands;
+    /** The tick of each session's last renewal, oldest first. A session leaves this map when its expiry is decided. */
+    private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
+
+    private final Set<SessionId> expiredSessions = new LinkedHashSet<>();
+    private final Set<SessionId> sessionsWithProposal = new HashSet<>();
+    private long tickCount;
+    private boolean leadershipConfirmed;
+
+    /** Starts the lease timer of every session in {@code ledger}, which must reflect all earlier terms. */
+    LeaseManager(
+            EventLoop loop,
+            ControlSettings settings,
+            SlotLedger ledger,
+            Supplier<CompletableFuture<Void>> leadershipCheck,
+            CommandExecutor commands) {
+        this.loop = loop;
+        this.settings = settings;
+        this.ledger = ledger;
+        this.leadershipCheck = leadershipCheck;
+        this.commands = commands;
+        ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
+    }
+
+    void observeEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.SessionOpened opened) {
+            renewalTicks.put(opened.session().id(), tickCount);
+        } else if (event instanceof QueueEvent.SessionClosed closed) {
+            renewalTicks.remove(closed.session().id());
+            expiredSessions.remove(closed.session().id());
+        }
+    }
+
+    /** Renews {@code sessions}. The caller must have confirmed leadership after it received their heartbeats. */
+    RenewalResult grantLeases(List<SessionId> sessions) {
+        Set<SessionId> endedSessions = new HashSet<>();
+        for (SessionId id : sessions) {
+            if (renewalTicks.remove(id) == null) {
+                endedSessions.add(id);
+                continue;
+            }
+            renewalTicks.put(id, tickCount);
+            if (isSuspected(id)) {
+                proposeCommand(id, new Command.SetSessionSuspected(id, false));
+            }
+        }
+        return new RenewalResult(settings.leaseMs(), endedSessions);
+    }
+
+    /** Must be called at intervals of at least {@link #TICK_MS}. */
+    void handleTick() {
+        if (leadershipConfirmed) {
+            leadershipConfirmed = false;
+            tickCount++;
+            checkSilentSessions();
+        }
+        loop.handleCompletion(leadershipCheck.get(), unused -> leadershipConfirmed = true, error -> {});
+    }
+
+    private void checkSilentSessions() {
+        for (Map.Entry<SessionId, Long> entry : renewalTicks.entrySet()) {
+            SessionId id = entry.getKey();
+            // The renewal may have arrived just before the tick that followed it.
+            long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
+            if (silenceMs >= settings.leaseMs() + settings.leaseMarginMs()) {
+                expiredSessions.add(id);
+            } else if (silenceMs < settings.suspicionTimeoutMs()) {
+                break;
+            } else if (!isSuspected(id)) {
+                proposeCommand(id, new Command.SetSessionSuspected(id, true));
+            }
+        }
+        for (SessionId id : expiredSessions) {
+            renewalTicks.remove(id);
+            proposeCommand(id, new Command.CloseSession(id));
+        }
+    }
+
+    private boolean isSuspected(SessionId id) {
+        return Objects.requireNonNull(ledger.findSession(id)).suspected();
+    }
+
+    /** Proposes one command per session at a time. A later tick or renewal repeats one that is skipped or fails. */
+    private void proposeCommand(SessionId id, Command command) {
+        if (sessionsWithProposal.add(id)) {
+            LOGGER.info("Proposing {}", command);
+            loop.handleCompletion(
+                    commands.executeCommand(command),
+                    rejection -> sessionsWithProposal.remove(id),
+                    error -> sessionsWithProposal.remove(id));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import io.mergeq.planner.Planner;
+import io.mergeq.planner.Policy;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.replication.CommittedEntry;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumer of the log: it applies committed entries to the store, the planner and the queue clock. It exists before
+ * the log, which may call it before a {@link Controller} is attached.
+ */
+public final class QueueReplica {
+    /** What reacts to the replica. */
+    interface Listener {
+        default void observeEvent(QueueEvent event) {}
+
+        default void observeAppliedEntries() {}
+
+        default void observeLeadershipChange() {}
+    }
+
+    private final QueueStore store;
+    private final QueueClock clock;
+    private final RebuildingPlanner planner;
+    private Listener listener = new Listener() {};
+    private @Nullable Long leaderTerm;
+
+    public QueueReplica(EventLoop loop, Clock wallClock, QueueStore store, Policy policy) {
+        this.store = store;
+        this.clock = new QueueClock(loop, wallClock);
+        this.planner = new RebuildingPlanner(() -> policy.createPlanner(
+                store.getView(), store.getHistory().getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT)));
+    }
+
+    public void applyEntries(List<CommittedEntry<Proposal>> entries) {
+        for (CommittedEntry<Proposal> committed : entries) {
+            LogEntry entry = LogEntryCodec.decodeEntry(committed.data().toByteArray());
+            clock.observeTime(entry.timeMs());
+            List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
+            Proposal proposal = committed.context();
+            if (proposal != null) {
+                proposal.results()
+                        .complete(transitions.stream()
+                                .map(transition -> Optional.ofNullable(transition.rejection()))
+                                .toList());
+            }
+        }
+        listener.observeAppliedEntries();
+    }
+
+    public void loadSnapshot(Path directory) {
+        store.loadSnapshot(directory);
+        clock.observeTime(store.getView().getTimeMs());
+        planner.rebuildPlanner();
+        listener.observeAppliedEntries();
+    }
+
+    /** Sets the term in which this node leads, once all earlier entries are applied, or null when it stops leading. */
+    public void setLeaderTerm(@Nullable Long term) {
+        leaderTerm = term;
+        listener.observeLeadershipChange();
+    }
+
+    void setListener(Listener listener) {
+        this.listener = listener;
+        listener.observeLeadershipChange();
+    }
+
+    @Nullable
+    Long getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    QueueStore getStore() {
+        return store;
+    }
+
+    QueueClock getClock() {
+        return clock;
+    }
+
+    Planner getPlanner() {
+        return planner;
+    }
+
+    private void observeTransition(Transition transition) {
+        planner.observeTransition(transition);
+        transition.events().forEach(listener::observeEvent);
+    }
+}

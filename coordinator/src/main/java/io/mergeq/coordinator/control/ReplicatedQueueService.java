@@ -1,0 +1,108 @@
+package io.mergeq.coordinator.control;
+
+import static io.mergeq.coordinator.ServiceUnavailableException.Reason.OVERLOADED;
+import static io.mergeq.coordinator.ServiceUnavailableException.Reason.UNAVAILABLE;
+
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.replication.ReplicatedLog;
+import io.mergeq.replication.ReplicationStatus;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** Admits requests from any thread, and moves them to the event loop under a timeout. */
+final class ReplicatedQueueService implements QueueService {
+    static final int MAX_IN_FLIGHT_REQUESTS = 8_192;
+    static final long REQUEST_TIMEOUT_MS = 3_000;
+
+    private final EventLoop loop;
+    private final ReplicatedLog<?> log;
+    private final QueueReplica replica;
+    private final CommandExecutor commands;
+    private final EventWaiters eventWaiters;
+    private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_REQUESTS);
+
+    ReplicatedQueueService(
+            EventLoop loop,
+            ReplicatedLog<?> log,
+            QueueReplica replica,
+            CommandExecutor commands,
+            EventWaiters eventWaiters) {
+        this.loop = loop;
+        this.log = log;
+        this.replica = replica;
+        this.commands = commands;
+        this.eventWaiters = eventWaiters;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+        return admitRequest(result -> loop.handleCompletion(
+                commands.executeCommand(command), result::complete, error -> failRequest(result, error)));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readState(StateReader<T> reader) {
+        return admitRequest(result -> loop.handleCompletion(
+                log.awaitReadBarrier(), unused -> runReader(reader, result), error -> failRequest(result, error)));
+    }
+
+    @Override
+    public HistoryReader getHistory() {
+        return replica.getStore().getHistory();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        long timeoutMs = timeout.toMillis();
+        loop.execute(() -> eventWaiters.addWaiter(sequence, timeoutMs, result));
+        return result;
+    }
+
+    @Override
+    public ReplicationStatus getNodeStatus() {
+        return log.getStatus();
+    }
+
+    private <T> CompletableFuture<T> admitRequest(Consumer<CompletableFuture<T>> request) {
+        if (!permits.tryAcquire()) {
+            return CompletableFuture.failedFuture(new ServiceUnavailableException(
+                    OVERLOADED, MAX_IN_FLIGHT_REQUESTS + " requests are already in progress"));
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            EventLoop.Timer timeout = loop.scheduleTask(
+                    REQUEST_TIMEOUT_MS,
+                    () -> result.completeExceptionally(new ServiceUnavailableException(
+                            UNAVAILABLE, "no quorum answered within " + REQUEST_TIMEOUT_MS + " ms")));
+            loop.handleCompletion(result, value -> finishRequest(timeout), error -> finishRequest(timeout));
+            request.accept(result);
+        });
+        return result;
+    }
+
+    private void finishRequest(EventLoop.Timer timeout) {
+        timeout.cancel();
+        permits.release();
+    }
+
+    private <T> void runReader(StateReader<T> reader, CompletableFuture<T> result) {
+        try {
+            result.complete(reader.readState(replica.getStore().getView(), replica.getPlanner()));
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    private static void failRequest(CompletableFuture<?> result, Throwable error) {
+        result.completeExceptionally(ServiceUnavailableException.fromCause(error));
+    }
+}

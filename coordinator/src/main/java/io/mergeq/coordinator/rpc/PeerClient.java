@@ -1,0 +1,65 @@
+package io.mergeq.coordinator.rpc;
+
+import io.grpc.Channel;
+import io.grpc.stub.StreamObserver;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.control.LeaderService;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.peer.PeerCodec;
+import io.mergeq.protocol.peer.PeerServiceGrpc;
+import io.mergeq.protocol.peer.RenewalResult;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** Forwards requests to another coordinator. */
+public final class PeerClient implements LeaderService {
+    private static final long CALL_TIMEOUT_MS = 2_000;
+
+    private final PeerServiceGrpc.PeerServiceStub stub;
+
+    public PeerClient(Channel channel) {
+        this.stub = PeerServiceGrpc.newStub(channel);
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        return callPeer(createTimedStub()::executeCommands, PeerCodec.encodeCommands(commands))
+                .thenApply(PeerCodec::decodeResults);
+    }
+
+    @Override
+    public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
+        return callPeer(createTimedStub()::renewLeases, PeerCodec.encodeSessions(sessions))
+                .thenApply(PeerCodec::decodeRenewalResult);
+    }
+
+    private PeerServiceGrpc.PeerServiceStub createTimedStub() {
+        return stub.withDeadlineAfter(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private static <Q, R> CompletableFuture<R> callPeer(BiConsumer<Q, StreamObserver<R>> method, Q request) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        method.accept(request, new StreamObserver<>() {
+            @Override
+            public void onNext(R response) {
+                result.complete(response);
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                result.completeExceptionally(new ServiceUnavailableException(
+                        ServiceUnavailableException.Reason.UNAVAILABLE,
+                        "the call to the leader failed: " + error.getMessage()));
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        return result;
+    }
+}

@@ -1,0 +1,53 @@
+package io.mergeq.coordinator.rpc;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.mergeq.coordinator.control.LeaderService;
+import io.mergeq.core.Command;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.peer.PeerCodec;
+import io.mergeq.protocol.peer.PeerProto;
+import io.mergeq.protocol.peer.PeerServiceGrpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Serves the requests that other coordinators forward. */
+public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
+    private final EventLoop loop;
+    private final LeaderService leader;
+
+    public PeerEndpoint(EventLoop loop, LeaderService leader) {
+        this.loop = loop;
+        this.leader = leader;
+    }
+
+    @Override
+    public void executeCommands(
+            PeerProto.ExecuteCommandsRequest request, StreamObserver<PeerProto.ExecuteCommandsResponse> observer) {
+        List<Command> commands = PeerCodec.decodeCommands(request);
+        serveCall(observer, () -> leader.executeCommands(commands).thenApply(PeerCodec::encodeResults));
+    }
+
+    @Override
+    public void renewLeases(
+            PeerProto.RenewLeasesRequest request, StreamObserver<PeerProto.RenewLeasesResponse> observer) {
+        List<SessionId> sessions = PeerCodec.decodeSessions(request);
+        serveCall(observer, () -> leader.renewLeases(sessions).thenApply(PeerCodec::encodeRenewalResult));
+    }
+
+    private <R> void serveCall(StreamObserver<R> observer, Supplier<CompletableFuture<R>> handler) {
+        // Without a cancel handler, gRPC throws from onNext once the caller has timed out.
+        ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
+        loop.execute(() -> loop.handleCompletion(
+                handler.get(),
+                response -> {
+                    observer.onNext(response);
+                    observer.onCompleted();
+                },
+                error -> observer.onError(
+                        Status.UNAVAILABLE.withDescription(error.getMessage()).asException())));
+    }
+}

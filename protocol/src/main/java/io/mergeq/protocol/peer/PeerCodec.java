@@ -1,0 +1,68 @@
+package io.mergeq.protocol.peer;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.storage.CommandCodec;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Converts forwarded requests and their responses to and from protobuf. */
+public final class PeerCodec {
+    private PeerCodec() {}
+
+    public static PeerProto.ExecuteCommandsRequest encodeCommands(List<Command> commands) {
+        return PeerProto.ExecuteCommandsRequest.newBuilder()
+                .addAllCommands(
+                        commands.stream().map(CommandCodec::encodeCommand).toList())
+                .build();
+    }
+
+    public static List<Command> decodeCommands(PeerProto.ExecuteCommandsRequest message) {
+        return message.getCommandsList().stream()
+                .map(CommandCodec::decodeCommand)
+                .toList();
+    }
+
+    public static PeerProto.ExecuteCommandsResponse encodeResults(List<Optional<Rejection>> results) {
+        PeerProto.ExecuteCommandsResponse.Builder message = PeerProto.ExecuteCommandsResponse.newBuilder();
+        for (Optional<Rejection> rejection : results) {
+            PeerProto.ExecuteCommandsResponse.Result.Builder result = message.addResultsBuilder();
+            rejection.map(CommandCodec::encodeRejection).ifPresent(result::setRejection);
+        }
+        return message.build();
+    }
+
+    public static List<Optional<Rejection>> decodeResults(PeerProto.ExecuteCommandsResponse message) {
+        return message.getResultsList().stream()
+                .map(result -> result.hasRejection()
+                        ? Optional.of(CommandCodec.decodeRejection(result.getRejection()))
+                        : Optional.<Rejection>empty())
+                .toList();
+    }
+
+    public static PeerProto.RenewLeasesRequest encodeSessions(List<SessionId> sessions) {
+        return PeerProto.RenewLeasesRequest.newBuilder()
+                .addAllSessions(sessions.stream().map(SessionId::value).toList())
+                .build();
+    }
+
+    public static List<SessionId> decodeSessions(PeerProto.RenewLeasesRequest message) {
+        return message.getSessionsList().stream().map(SessionId::new).toList();
+    }
+
+    public static PeerProto.RenewLeasesResponse encodeRenewalResult(RenewalResult result) {
+        return PeerProto.RenewLeasesResponse.newBuilder()
+                .setLeaseMs(result.leaseMs())
+                .addAllEndedSessions(
+                        result.endedSessions().stream().map(SessionId::value).toList())
+                .build();
+    }
+
+    public static RenewalResult decodeRenewalResult(PeerProto.RenewLeasesResponse message) {
+        return new RenewalResult(
+                message.getLeaseMs(),
+                message.getEndedSessionsList().stream().map(SessionId::new).collect(Collectors.toSet()));
+    }
+}

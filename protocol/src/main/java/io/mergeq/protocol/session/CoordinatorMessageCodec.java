@@ -1,0 +1,89 @@
+package io.mergeq.protocol.session;
+
+import static io.mergeq.protocol.session.WorkerMessageCodec.decodeBuildIds;
+import static io.mergeq.protocol.session.WorkerMessageCodec.encodeBuildIds;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.storage.ChangeCodec;
+import io.mergeq.protocol.storage.TypesProto;
+import java.util.stream.Collectors;
+
+/** Converts a {@link CoordinatorMessage} to and from protobuf. */
+public final class CoordinatorMessageCodec {
+    private CoordinatorMessageCodec() {}
+
+    public static SessionProto.CoordinatorMessage encodeMessage(CoordinatorMessage message) {
+        SessionProto.CoordinatorMessage.Builder builder = SessionProto.CoordinatorMessage.newBuilder()
+                .setSession(message.session().value());
+        if (message instanceof CoordinatorMessage.GrantLease grant) {
+            builder.getGrantLeaseBuilder()
+                    .setHeartbeatSentAtMs(grant.heartbeatSentAtMs())
+                    .setLeaseMs(grant.leaseMs())
+                    .setLastBuildId(grant.lastBuildId())
+                    .addAllRunningBuilds(encodeBuildIds(grant.runningBuilds()))
+                    .addAllCancellingBuilds(encodeBuildIds(grant.cancellingBuilds()));
+        } else if (message instanceof CoordinatorMessage.StartBuild start) {
+            builder.setStartBuild(encodeRequest(start.request()));
+        } else if (message instanceof CoordinatorMessage.CancelBuild cancel) {
+            builder.getCancelBuildBuilder().setBuildId(cancel.build().value());
+        } else if (message instanceof CoordinatorMessage.SessionEnded) {
+            builder.setSessionEnded(SessionProto.CoordinatorMessage.SessionEnded.getDefaultInstance());
+        }
+        return builder.build();
+    }
+
+    /** Decodes {@code message}, and throws an unchecked exception if it is invalid. */
+    public static CoordinatorMessage decodeMessage(SessionProto.CoordinatorMessage message) {
+        SessionId session = new SessionId(message.getSession());
+        return switch (message.getTypeCase()) {
+            case GRANT_LEASE -> {
+                SessionProto.CoordinatorMessage.GrantLease grant = message.getGrantLease();
+                yield new CoordinatorMessage.GrantLease(
+                        session,
+                        grant.getHeartbeatSentAtMs(),
+                        grant.getLeaseMs(),
+                        grant.getLastBuildId(),
+                        decodeBuildIds(grant.getRunningBuildsList()),
+                        decodeBuildIds(grant.getCancellingBuildsList()));
+            }
+            case START_BUILD -> new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartBuild()));
+            case CANCEL_BUILD ->
+                new CoordinatorMessage.CancelBuild(
+                        session, new BuildId(message.getCancelBuild().getBuildId()));
+            case SESSION_ENDED -> new CoordinatorMessage.SessionEnded(session);
+            case TYPE_NOT_SET ->
+                throw new IllegalArgumentException("message of session " + session + " has no known type");
+        };
+    }
+
+    private static SessionProto.BuildRequest encodeRequest(BuildRequest request) {
+        SessionProto.BuildRequest.Builder builder = SessionProto.BuildRequest.newBuilder()
+                .setId(request.id().value())
+                .setKind(TypesProto.BuildKind.valueOf(request.kind().name()))
+                .setOrdinal(request.ordinal())
+                .addAllTargets(request.targets());
+        request.changes()
+                .forEach(change -> builder.addChangesBuilder()
+                        .setId(change.id().value())
+                        .setPayload(ChangeCodec.encodePayload(change.payload())));
+        request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
+        return builder.build();
+    }
+
+    private static BuildRequest decodeRequest(SessionProto.BuildRequest message) {
+        return new BuildRequest(
+                new BuildId(message.getId()),
+                BuildKind.valueOf(message.getKind().name()),
+                message.getOrdinal(),
+                message.getTargetsList(),
+                message.getChangesList().stream()
+                        .map(change -> new BuildRequest.TreeChange(
+                                new ChangeId(change.getId()), ChangeCodec.decodePayload(change.getPayload())))
+                        .toList(),
+                message.getLandedReferencesList().stream().map(ChangeId::new).collect(Collectors.toSet()));
+    }
+}

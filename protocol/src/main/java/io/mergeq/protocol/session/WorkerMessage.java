@@ -1,0 +1,37 @@
+package io.mergeq.protocol.session;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.SessionId;
+import java.util.List;
+
+/** A message from a worker to the coordinator that it is connected to. */
+public sealed interface WorkerMessage {
+    SessionId session();
+
+    /**
+     * Requests a lease renewal and the session's build list.
+     *
+     * @param opening whether the session has never had a lease; only such a heartbeat opens it
+     * @param sentAtMs the worker's monotonic time, which the grant echoes
+     * @param knownBuilds the running and stopped builds, which need no {@link CoordinatorMessage.StartBuild}
+     */
+    record Heartbeat(
+            SessionId session,
+            String workerName,
+            int slotCount,
+            boolean opening,
+            long sentAtMs,
+            List<BuildId> knownBuilds)
+            implements WorkerMessage {
+        public Heartbeat {
+            knownBuilds = List.copyOf(knownBuilds);
+        }
+    }
+
+    /** States that a build has stopped or will never start. It is resent until a grant omits the build. */
+    record ReportBuild(SessionId session, BuildId build, BuildReport report) implements WorkerMessage {}
+
+    /** States that every build of the session has stopped and that none will start. */
+    record CloseSession(SessionId session) implements WorkerMessage {}
+}

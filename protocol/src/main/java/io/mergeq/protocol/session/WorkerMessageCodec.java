@@ -1,0 +1,64 @@
+package io.mergeq.protocol.session;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.storage.BuildCodec;
+import java.util.List;
+
+/** Converts a {@link WorkerMessage} to and from protobuf. */
+public final class WorkerMessageCodec {
+    private WorkerMessageCodec() {}
+
+    public static SessionProto.WorkerMessage encodeMessage(WorkerMessage message) {
+        SessionProto.WorkerMessage.Builder builder = SessionProto.WorkerMessage.newBuilder()
+                .setSession(message.session().value());
+        if (message instanceof WorkerMessage.Heartbeat heartbeat) {
+            builder.getHeartbeatBuilder()
+                    .setWorkerName(heartbeat.workerName())
+                    .setSlotCount(heartbeat.slotCount())
+                    .setOpening(heartbeat.opening())
+                    .setSentAtMs(heartbeat.sentAtMs())
+                    .addAllKnownBuilds(encodeBuildIds(heartbeat.knownBuilds()));
+        } else if (message instanceof WorkerMessage.ReportBuild report) {
+            builder.getReportBuildBuilder()
+                    .setBuildId(report.build().value())
+                    .setReport(BuildCodec.encodeReport(report.report()));
+        } else if (message instanceof WorkerMessage.CloseSession) {
+            builder.setCloseSession(SessionProto.WorkerMessage.CloseSession.getDefaultInstance());
+        }
+        return builder.build();
+    }
+
+    /** Decodes {@code message}, and throws an unchecked exception if it is invalid. */
+    public static WorkerMessage decodeMessage(SessionProto.WorkerMessage message) {
+        SessionId session = new SessionId(message.getSession());
+        return switch (message.getTypeCase()) {
+            case HEARTBEAT -> {
+                SessionProto.WorkerMessage.Heartbeat heartbeat = message.getHeartbeat();
+                yield new WorkerMessage.Heartbeat(
+                        session,
+                        heartbeat.getWorkerName(),
+                        heartbeat.getSlotCount(),
+                        heartbeat.getOpening(),
+                        heartbeat.getSentAtMs(),
+                        decodeBuildIds(heartbeat.getKnownBuildsList()));
+            }
+            case REPORT_BUILD ->
+                new WorkerMessage.ReportBuild(
+                        session,
+                        new BuildId(message.getReportBuild().getBuildId()),
+                        BuildCodec.decodeReport(message.getReportBuild().getReport()));
+            case CLOSE_SESSION -> new WorkerMessage.CloseSession(session);
+            case TYPE_NOT_SET ->
+                throw new IllegalArgumentException("message of session " + session + " has no known type");
+        };
+    }
+
+    static List<Long> encodeBuildIds(List<BuildId> ids) {
+        return ids.stream().map(BuildId::value).toList();
+    }
+
+    static List<BuildId> decodeBuildIds(List<Long> values) {
+        return values.stream().map(BuildId::new).toList();
+    }
+}

@@ -1,0 +1,21 @@
+package io.mergeq.worker;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.SessionId;
+
+/** Receives what a worker really does, as evidence that is independent of the coordinators' log. */
+public interface ActivityRecorder {
+    /** Called before the build starts. It stops within {@code remainingLeaseMs} unless the lease is extended. */
+    void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs);
+
+    /** Called after the build has stopped and before its report is sent. */
+    void recordBuildStop(SessionId session, BuildId build, BuildReport report);
+
+    /** Called when the lease of a session with running builds is extended. */
+    void recordLeaseExtension(SessionId session, long remainingLeaseMs);
+
+    /** Called when a session stops accepting builds and aborts those that run. */
+    void recordSessionEnd(SessionId session, String reason);
+}

@@ -1,0 +1,121 @@
+package io.mergeq.worker;
+
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.mergeq.config.ClientTls;
+import io.mergeq.config.WorkerConfig;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.CoordinatorMessageCodec;
+import io.mergeq.protocol.session.SessionProto;
+import io.mergeq.protocol.session.WorkerMessage;
+import io.mergeq.protocol.session.WorkerMessageCodec;
+import io.mergeq.protocol.session.WorkerServiceGrpc;
+import io.mergeq.protocol.transport.ChannelFactory;
+import io.mergeq.protocol.transport.RpcAddress;
+import java.io.Closeable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens each stream on a gRPC channel of its own, so that a worker holds one connection and never reuses a stalled one. */
+final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GrpcCoordinatorTransport.class);
+
+    private final EventLoop loop;
+    private final ChannelFactory channelFactory;
+    private final List<RpcAddress> addresses;
+    /** The last logged failure of each coordinator, so that retries do not repeat it. */
+    private final Map<RpcAddress, Status.Code> loggedFailures = new HashMap<>();
+
+    private @Nullable GrpcConnection latestConnection;
+
+    GrpcCoordinatorTransport(EventLoop loop, WorkerConfig config) {
+        this.loop = loop;
+        this.channelFactory = new ChannelFactory(
+                config.clusterId(),
+                config.token().value(),
+                config.tls().map(ClientTls::trustedCertificate).orElse(null));
+        this.addresses = config.coordinators().stream()
+                .map(address -> new RpcAddress(address.host(), address.port()))
+                .toList();
+    }
+
+    @Override
+    public int getCoordinatorCount() {
+        return addresses.size();
+    }
+
+    @Override
+    public Connection openConnection(int coordinatorIndex, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
+        latestConnection = new GrpcConnection(addresses.get(coordinatorIndex), onMessage, onClosed);
+        return latestConnection;
+    }
+
+    /** Closes the open stream. The event loop must have stopped. */
+    @Override
+    public void close() {
+        if (latestConnection != null) {
+            latestConnection.close();
+        }
+    }
+
+    private final class GrpcConnection implements Connection, StreamObserver<SessionProto.CoordinatorMessage> {
+        private final RpcAddress address;
+        private final Consumer<CoordinatorMessage> onMessage;
+        private final Runnable onClosed;
+        private final ManagedChannel channel;
+        private final StreamObserver<SessionProto.WorkerMessage> requests;
+
+        GrpcConnection(RpcAddress address, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
+            this.address = address;
+            this.onMessage = onMessage;
+            this.onClosed = onClosed;
+            this.channel = channelFactory.createChannel(address);
+            this.requests = WorkerServiceGrpc.newStub(channel).connect(this);
+        }
+
+        @Override
+        public void sendMessage(WorkerMessage message) {
+            requests.onNext(WorkerMessageCodec.encodeMessage(message));
+        }
+
+        @Override
+        public void close() {
+            channel.shutdownNow();
+        }
+
+        @Override
+        public void onNext(SessionProto.CoordinatorMessage encoded) {
+            CoordinatorMessage message = CoordinatorMessageCodec.decodeMessage(encoded);
+            loop.execute(() -> {
+                loggedFailures.remove(address);
+                onMessage.accept(message);
+            });
+        }
+
+        @Override
+        public void onError(Throwable error) {
+            Status status = Status.fromThrowable(error);
+            loop.execute(() -> {
+                if (loggedFailures.put(address, status.getCode()) != status.getCode()) {
+                    LOGGER.info(
+                            "The stream to coordinator {} closed: {}",
+                            address,
+                            channel.isShutdown() ? "closed by this worker" : error.getMessage());
+                }
+                onClosed.run();
+            });
+        }
+
+        @Override
+        public void onCompleted() {
+            loop.execute(onClosed);
+        }
+    }
+}

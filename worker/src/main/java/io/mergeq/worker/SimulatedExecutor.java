@@ -1,0 +1,77 @@
+package io.mergeq.worker;
+
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.worker.simulated.BuildModel;
+import io.mergeq.worker.simulated.SimulatedBuild;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs each build as a timer whose duration and result come from the {@link BuildModel}. */
+public final class SimulatedExecutor implements BuildExecutor {
+    private static final BuildReport ABORTED =
+            new BuildReport(BuildResult.LOST, List.of(), "the worker's session ended");
+
+    private final EventLoop loop;
+
+    public SimulatedExecutor(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
+        return new TimedBuild(computeBuild(request), deadlineMs, onStopped);
+    }
+
+    private static SimulatedBuild computeBuild(BuildRequest request) {
+        try {
+            return BuildModel.computeBuild(request);
+        } catch (IllegalArgumentException e) {
+            BuildReport report =
+                    new BuildReport(BuildResult.LOST, List.of(), "cannot simulate the build: " + e.getMessage());
+            return new SimulatedBuild(report, Duration.ZERO, Duration.ZERO);
+        }
+    }
+
+    private final class TimedBuild implements RunningBuild {
+        private final long cancelDelayMs;
+        private final Consumer<BuildReport> onStopped;
+        private long deadlineMs;
+        private long stopAtMs = Long.MAX_VALUE;
+        private EventLoop.Timer timer = () -> {};
+
+        TimedBuild(SimulatedBuild model, long deadlineMs, Consumer<BuildReport> onStopped) {
+            this.cancelDelayMs = model.cancelDelay().toMillis();
+            this.deadlineMs = deadlineMs;
+            this.onStopped = onStopped;
+            scheduleStop(model.duration().toMillis(), model.report());
+        }
+
+        @Override
+        public void cancelBuild() {
+            scheduleStop(cancelDelayMs, BuildReport.of(BuildResult.CANCELLED));
+        }
+
+        @Override
+        public void abortBuild() {
+            scheduleStop(0, ABORTED);
+        }
+
+        @Override
+        public void extendDeadline(long deadlineMs) {
+            this.deadlineMs = deadlineMs;
+        }
+
+        /** Replaces the report, and stops the build after {@code delayMs} unless it stops sooner anyway. */
+        private void scheduleStop(long delayMs, BuildReport report) {
+            long nowMs = loop.getNowMs();
+            stopAtMs = Math.min(stopAtMs, nowMs + delayMs);
+            timer.cancel();
+            timer = loop.scheduleTask(
+                    stopAtMs - nowMs, () -> onStopped.accept(stopAtMs > deadlineMs ? ABORTED : report));
+        }
+    }
+}

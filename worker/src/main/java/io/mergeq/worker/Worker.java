@@ -1,0 +1,101 @@
+package io.mergeq.worker;
+
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.WorkerMessage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's decision logic: it keeps one session open, replaces it when it ends, and asks the cluster to close ended
+ * sessions so that their slots return before their leases expire. It performs no I/O and is confined to its event loop.
+ */
+public final class Worker {
+    static final long HEARTBEAT_INTERVAL_MS = 500;
+
+    private final String name;
+    private final int slotCount;
+    private final WorkerEnvironment environment;
+    private final FailoverConnection connection;
+    private final Set<SessionId> unclosedSessions = new LinkedHashSet<>();
+    private final CompletableFuture<Void> shutdown = new CompletableFuture<>();
+    private @Nullable Session session;
+    private boolean shuttingDown;
+
+    public Worker(String name, int slotCount, WorkerEnvironment environment) {
+        this.name = name;
+        this.slotCount = slotCount;
+        this.environment = environment;
+        this.connection = new FailoverConnection(
+                environment.loop(),
+                environment.transport(),
+                environment.random(),
+                this::sendHeartbeat,
+                this::receiveMessage);
+    }
+
+    /** Starts the worker. No build of {@code endedSessions}, which an earlier process opened, may be running. */
+    public void start(List<SessionId> endedSessions) {
+        unclosedSessions.addAll(endedSessions);
+        session = createSession();
+        connection.openNextStream();
+        environment.loop().scheduleTask(HEARTBEAT_INTERVAL_MS, this::handleHeartbeatTimer);
+    }
+
+    /** Aborts the builds and closes the session. */
+    public void requestShutdown() {
+        shuttingDown = true;
+        if (session != null) {
+            session.endSession("the worker is shutting down");
+        }
+    }
+
+    /** Returns a future that completes after {@link #requestShutdown}, once the cluster has closed the session. */
+    public CompletableFuture<Void> getShutdown() {
+        return shutdown.copy();
+    }
+
+    private Session createSession() {
+        return new Session(environment, connection::sendMessage, this::handleSessionEnd);
+    }
+
+    private void handleHeartbeatTimer() {
+        if (!shutdown.isDone()) {
+            connection.checkAcknowledgementTimeout();
+            sendHeartbeat();
+            environment.loop().scheduleTask(HEARTBEAT_INTERVAL_MS, this::handleHeartbeatTimer);
+        }
+    }
+
+    private void sendHeartbeat() {
+        unclosedSessions.forEach(id -> connection.sendMessage(new WorkerMessage.CloseSession(id)));
+        if (session != null) {
+            session.sendHeartbeat(name, slotCount);
+        }
+    }
+
+    private void receiveMessage(CoordinatorMessage message) {
+        if (session != null && session.getId().equals(message.session())) {
+            session.receiveMessage(message);
+        } else if (message instanceof CoordinatorMessage.SessionEnded) {
+            unclosedSessions.remove(message.session());
+            if (session == null && unclosedSessions.isEmpty()) {
+                connection.close();
+                shutdown.complete(null);
+            }
+        } else if (message instanceof CoordinatorMessage.GrantLease) {
+            // A delayed opening heartbeat can reopen a closed session.
+            unclosedSessions.add(message.session());
+        }
+    }
+
+    private void handleSessionEnd() {
+        unclosedSessions.add(Objects.requireNonNull(session).getId());
+        session = shuttingDown ? null : createSession();
+        sendHeartbeat();
+    }
+}

@@ -1,0 +1,73 @@
+package io.mergeq.worker;
+
+import io.mergeq.config.DirectoryLock;
+import io.mergeq.config.WorkerConfig;
+import io.mergeq.protocol.loop.ThreadEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Clock;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One running worker: its logic on an event loop thread, its gRPC stream and its data directory. */
+public final class WorkerNode implements AutoCloseable {
+    private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-worker");
+    private final DirectoryLock directoryLock;
+    private final ActivityLog activityLog;
+    private final GrpcCoordinatorTransport transport;
+    private final Worker worker;
+
+    private WorkerNode(WorkerConfig config, DirectoryLock directoryLock, SessionFile sessionFile) {
+        this.directoryLock = directoryLock;
+        this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC());
+        this.transport = new GrpcCoordinatorTransport(loop, config);
+        this.worker = new Worker(
+                config.name(),
+                config.slots(),
+                new WorkerEnvironment(
+                        loop,
+                        new Random(),
+                        transport,
+                        new SimulatedExecutor(loop),
+                        activityLog,
+                        sessionFile::createSessionId));
+    }
+
+    /** Starts a worker, and returns without waiting for a coordinator. */
+    public static WorkerNode start(WorkerConfig config) throws IOException {
+        Files.createDirectories(config.dataDirectory());
+        SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
+        WorkerNode node = new WorkerNode(config, DirectoryLock.acquireLock(config.dataDirectory()), sessionFile);
+        node.loop.execute(() -> {
+            node.activityLog.recordWorkerStart(config.name(), config.slots());
+            node.worker.start(sessionFile.findPreviousSession().stream().toList());
+        });
+        return node;
+    }
+
+    /** Returns a future that completes when the node is closed, or fails with the error that stopped it. */
+    public CompletableFuture<Void> getTermination() {
+        return loop.getTermination();
+    }
+
+    /** Aborts the builds, waits up to 3 s for the cluster to close the session, and releases all resources. */
+    @Override
+    public synchronized void close() {
+        loop.execute(worker::requestShutdown);
+        CompletableFuture.anyOf(worker.getShutdown(), loop.getTermination())
+                .exceptionally(error -> null)
+                .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        try (directoryLock;
+                activityLog;
+                transport) {
+            loop.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
