@@ -12,6 +12,7 @@ final class CommandRegistry {
 
     static {
         // Clusters and nodes
+        CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
 
         // Clients
 

@@ -1,5 +1,6 @@
 package io.mergeq.cli;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -41,6 +42,9 @@ final class ErrorHandler implements CommandLine.IParameterExceptionHandler, Comm
     private static CommandException classifyException(Exception exception) {
         if (exception instanceof CommandException failure) {
             return failure;
+        }
+        if (exception instanceof ApiException failure) {
+            return new CommandException(failure.getCode().getExitStatus(), failure.getMessage());
         }
         if (exception instanceof ConfigException) {
             return new CommandException(ExitStatus.USAGE_ERROR, exception.getMessage());

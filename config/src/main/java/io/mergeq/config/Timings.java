@@ -9,7 +9,6 @@ import java.time.Duration;
  * @param leaseDuration how long a worker may run builds after it sent its last acknowledged renewal
  * @param leaseMargin how much longer the leader waits before it releases the slots of an expired session
  * @param suspicionTimeout how long a worker may be silent before its paths are funded elsewhere
- * @param heartbeatInterval the time between a worker's lease renewals
  * @param snapshotInterval the time between snapshots of the replicated state
  */
 public record Timings(
@@ -17,15 +16,16 @@ public record Timings(
         Duration leaseDuration,
         Duration leaseMargin,
         Duration suspicionTimeout,
-        Duration heartbeatInterval,
         Duration snapshotInterval) {
     public static final Timings DEFAULT = new Timings(
             Duration.ofSeconds(1),
             Duration.ofMinutes(1),
             Duration.ofSeconds(5),
             Duration.ofSeconds(10),
-            Duration.ofMillis(500),
             Duration.ofMinutes(1));
+
+    /** Twice the interval at which workers renew their leases. */
+    private static final Duration MIN_SUSPICION_TIMEOUT = Duration.ofSeconds(1);
 
     static Timings read(YamlSection section) {
         Timings timings = new Timings(
@@ -33,18 +33,22 @@ public record Timings(
                 section.find("lease_duration", Values::parseDuration).orElse(DEFAULT.leaseDuration),
                 section.find("lease_margin", Values::parseDuration).orElse(DEFAULT.leaseMargin),
                 section.find("suspicion_timeout", Values::parseDuration).orElse(DEFAULT.suspicionTimeout),
-                section.find("heartbeat_interval", Values::parseDuration).orElse(DEFAULT.heartbeatInterval),
                 section.find("snapshot_interval", Values::parseDuration).orElse(DEFAULT.snapshotInterval));
-        checkShorter("heartbeat_interval", timings.heartbeatInterval, "suspicion_timeout", timings.suspicionTimeout);
-        checkShorter("suspicion_timeout", timings.suspicionTimeout, "lease_duration", timings.leaseDuration);
+        if (timings.suspicionTimeout.compareTo(MIN_SUSPICION_TIMEOUT) < 0) {
+            throw section.createFieldError(
+                    "suspicion_timeout", describeMinimum(MIN_SUSPICION_TIMEOUT, timings.suspicionTimeout));
+        }
+        Duration minLeaseDuration = timings.suspicionTimeout.plus(MIN_SUSPICION_TIMEOUT);
+        if (timings.leaseDuration.compareTo(minLeaseDuration) < 0) {
+            throw section.createFieldError(
+                    "lease_duration",
+                    "to exceed suspicion_timeout, " + describeMinimum(minLeaseDuration, timings.leaseDuration));
+        }
         return timings;
     }
 
-    private static void checkShorter(String name, Duration value, String boundName, Duration bound) {
-        if (value.compareTo(bound) >= 0) {
-            throw new IllegalArgumentException("%s (%s) must be shorter than %s (%s)"
-                    .formatted(name, Values.formatDuration(value), boundName, Values.formatDuration(bound)));
-        }
+    private static String describeMinimum(Duration minimum, Duration actual) {
+        return "must be at least " + Values.formatDuration(minimum) + ", but was " + Values.formatDuration(actual);
     }
 
     YamlDocument toYaml() {
@@ -53,7 +57,6 @@ public record Timings(
                 .put("lease_duration", leaseDuration)
                 .put("lease_margin", leaseMargin)
                 .put("suspicion_timeout", suspicionTimeout)
-                .put("heartbeat_interval", heartbeatInterval)
                 .put("snapshot_interval", snapshotInterval);
     }
 }

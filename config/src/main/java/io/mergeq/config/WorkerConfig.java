@@ -83,6 +83,10 @@ public record WorkerConfig(
                 .putIfPresent("tls", tls.map(ClientTls::toYaml));
     }
 
+    public WorkerConfig withTls(Optional<ClientTls> tls) {
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+    }
+
     public WorkerConfig withSlots(int slots) {
         return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
     }

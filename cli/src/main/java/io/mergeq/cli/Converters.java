@@ -1,0 +1,63 @@
+package io.mergeq.cli;
+
+import io.mergeq.config.HostPort;
+import io.mergeq.config.Values;
+import io.mergeq.planner.Policy;
+import java.util.Arrays;
+import java.util.function.Function;
+import picocli.CommandLine;
+
+/** Converters that validate flags by the same rules as configuration files. */
+public final class Converters {
+    private Converters() {}
+
+    /** Returns {@code name} if it names a {@link Policy}. */
+    public static String parsePolicyName(String name) {
+        if (Policy.findByName(name).isEmpty()) {
+            throw new IllegalArgumentException(
+                    "must be one of " + Arrays.toString(Policy.values()) + ", but was '" + name + "'");
+        }
+        return name;
+    }
+
+    private abstract static class ParsingConverter<T> implements CommandLine.ITypeConverter<T> {
+        private final Function<String, T> parser;
+
+        ParsingConverter(Function<String, T> parser) {
+            this.parser = parser;
+        }
+
+        @Override
+        public T convert(String text) {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    public static final class PositiveInt extends ParsingConverter<Integer> {
+        PositiveInt() {
+            super(Values::parsePositiveInt);
+        }
+    }
+
+    public static final class Name extends ParsingConverter<String> {
+        Name() {
+            super(Values::parseName);
+        }
+    }
+
+    public static final class Host extends ParsingConverter<String> {
+        Host() {
+            super(HostPort::parseHost);
+        }
+    }
+
+    public static final class PolicyName extends ParsingConverter<String> {
+        PolicyName() {
+            super(Converters::parsePolicyName);
+        }
+    }
+}

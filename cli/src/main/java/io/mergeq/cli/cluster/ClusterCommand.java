@@ -1,0 +1,18 @@
+package io.mergeq.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** {@code mergeq cluster}. */
+@Command(
+        name = "cluster",
+        description = "Run a cluster on this machine, or configure one for several.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            ClusterUpCommand.class,
+            ClusterStatusCommand.class,
+            ClusterDownCommand.class,
+            ClusterInitCommand.class,
+            AddUserCommand.class,
+            RemoveUserCommand.class
+        })
+public final class ClusterCommand {}

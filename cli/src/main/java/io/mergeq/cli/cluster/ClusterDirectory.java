@@ -1,0 +1,110 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ClientTls;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.WorkerConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A directory with the administrator's {@code client.yaml} and one self-contained subdirectory per node. */
+public record ClusterDirectory(Path root) {
+    private static final String DATA_DIRECTORY_NAME = "data";
+    private static final String WORKER_TEMPLATE_NAME = "worker";
+
+    public ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    public Path getClientConfigFile() {
+        return root.resolve(ClientOptions.CONFIG_FILE_NAME);
+    }
+
+    /** Returns the directories {@code ROLE-1}, {@code ROLE-2} and so on, in that order. */
+    List<Path> listNodeDirectories(NodeRole role) throws IOException {
+        if (!Files.isDirectory(root)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(root)) {
+            return entries.filter(entry -> String.valueOf(entry.getFileName()).matches(role + "-\\d+"))
+                    .sorted(Comparator.comparingInt(
+                                    (Path entry) -> entry.toString().length())
+                            .thenComparing(Comparator.naturalOrder()))
+                    .toList();
+        }
+    }
+
+    boolean containsCluster() throws IOException {
+        return Files.exists(getClientConfigFile())
+                || !listNodeDirectories(NodeRole.COORDINATOR).isEmpty();
+    }
+
+    /** Waits until no other command modifies this directory. Closing the result releases the lock. */
+    FileChannel acquireLock() throws IOException {
+        PrivateFiles.createDirectories(root);
+        FileChannel channel =
+                FileChannel.open(root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    /** Writes the files of a local cluster whose workers cover the budget even when one of them is lost. */
+    public void writeLocalCluster(ClusterDefinition definition, int workerCount) throws IOException {
+        int survivorCount = Math.max(1, workerCount - 1);
+        int slots = (definition.budget() + survivorCount - 1) / survivorCount;
+        for (int number = 1; number <= workerCount; number++) {
+            String name = NodeRole.WORKER + "-" + number;
+            Path directory = root.resolve(name);
+            definition
+                    .createWorkerConfig(name, slots, directory.resolve(DATA_DIRECTORY_NAME))
+                    .save(NodeRole.WORKER.getConfigFile(directory));
+        }
+        writeCluster(definition, slots);
+    }
+
+    /** Writes the files of the coordinators and the administrator, and one configuration for any number of workers. */
+    void writeCluster(ClusterDefinition definition, int workerSlots) throws IOException {
+        for (int index = 0; index < definition.peers().size(); index++) {
+            Path directory = root.resolve(definition.peers().get(index).id());
+            definition
+                    .createCoordinatorConfig(index, directory.resolve(DATA_DIRECTORY_NAME))
+                    .save(NodeRole.COORDINATOR.getConfigFile(directory));
+        }
+        Path workerDirectory = getWorkerTemplateDirectory();
+        WorkerConfig worker = definition.createWorkerConfig(
+                WORKER_TEMPLATE_NAME, workerSlots, workerDirectory.resolve(DATA_DIRECTORY_NAME));
+        worker.withTls(copyTls(worker.tls(), workerDirectory))
+                .saveWithoutName(NodeRole.WORKER.getConfigFile(workerDirectory));
+        writeClientConfig(definition.createClientConfig(), root);
+    }
+
+    Path getWorkerTemplateDirectory() {
+        return root.resolve(WORKER_TEMPLATE_NAME);
+    }
+
+    /** Writes {@code config} and its trusted certificate to {@code directory}, and returns the configuration file. */
+    static Path writeClientConfig(ClientConfig config, Path directory) throws IOException {
+        Path file = directory.resolve(ClientOptions.CONFIG_FILE_NAME);
+        new ClientConfig(config.urls(), config.token(), copyTls(config.tls(), directory)).save(file);
+        return file;
+    }
+
+    private static Optional<ClientTls> copyTls(Optional<ClientTls> tls, Path directory) throws IOException {
+        if (tls.isEmpty()) {
+            return tls;
+        }
+        Path source = tls.get().trustedCertificate();
+        Path copy = directory.resolve(source.getFileName());
+        PrivateFiles.write(copy, Files.readString(source));
+        return Optional.of(new ClientTls(copy));
+    }
+}

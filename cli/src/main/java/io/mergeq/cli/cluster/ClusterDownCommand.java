@@ -1,0 +1,30 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code mergeq cluster down}. */
+@Command(name = "down", description = "Stop a local cluster and keep its data.")
+final class ClusterDownCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDirectory directory = directoryOption.requireCluster();
+        try (FileChannel unused = directory.acquireLock()) {
+            LocalCluster cluster = LocalCluster.load(directory);
+            cluster.stop();
+            cluster.inspect().print(output);
+        }
+        return ExitStatus.SUCCESS;
+    }
+}

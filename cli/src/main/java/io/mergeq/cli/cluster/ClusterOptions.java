@@ -1,0 +1,54 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.Converters;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that define a new cluster, local or not. */
+final class ClusterOptions {
+    static final int DEFAULT_BASE_PORT = 7400;
+
+    @Option(
+            names = "--budget",
+            paramLabel = "N",
+            converter = Converters.PositiveInt.class,
+            description = "Maximum builds at once. Default: " + CoordinatorConfig.DEFAULT_BUDGET + ".")
+    Optional<Integer> budget = Optional.empty();
+
+    @Option(
+            names = "--policy",
+            paramLabel = "NAME",
+            converter = Converters.PolicyName.class,
+            description = "A planning policy other than the default.")
+    Optional<String> policy = Optional.empty();
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            converter = Converters.PositiveInt.class,
+            description = "The first port; each coordinator uses two. Default: " + DEFAULT_BASE_PORT
+                    + ", but free ports for 'up --data-dir'.")
+    Optional<Integer> basePort = Optional.empty();
+
+    ClusterDefinition createDefinition(List<String> hosts, int firstPort) {
+        try {
+            return ClusterDefinition.create(hosts, firstPort, budget.orElse(CoordinatorConfig.DEFAULT_BUDGET), policy);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, "--base-port " + firstPort + " is too high: " + e.getMessage(), e);
+        }
+    }
+
+    static void requireClusterSize(String subject, int coordinatorCount) {
+        if (!CoordinatorConfig.CLUSTER_SIZES.contains(coordinatorCount)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    subject + " must be one of " + CoordinatorConfig.CLUSTER_SIZES + ", but was " + coordinatorCount);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.HostPort;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.planner.Policy;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code mergeq cluster up}. */
+@Command(name = "up", description = "Start a local cluster, or restart its nodes that are down.")
+final class ClusterUpCommand implements Callable<Integer> {
+    private static final int DEFAULT_COORDINATOR_COUNT = 3;
+    private static final int DEFAULT_WORKER_COUNT = 4;
+    private static final int MAX_WORKER_COUNT = 1_000;
+
+    @Mixin
+    private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
+
+    @Mixin
+    private ClusterOptions options = new ClusterOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Option(
+            names = "--coordinators",
+            paramLabel = "N",
+            description = "1, 3 or 5. Default: " + DEFAULT_COORDINATOR_COUNT + ".")
+    private Optional<Integer> coordinatorCount = Optional.empty();
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Worker processes; their slots cover the budget. Default: " + DEFAULT_WORKER_COUNT + ".")
+    private Optional<Integer> workerCount = Optional.empty();
+
+    @Override
+    public Integer call() throws IOException {
+        validateCounts();
+        ClusterDirectory directory = directoryOption.getDirectory();
+        try (FileChannel unused = directory.acquireLock()) {
+            if (!directory.containsCluster()) {
+                createCluster(directory);
+            }
+            LocalCluster cluster = LocalCluster.load(directoryOption.requireCluster());
+            rejectContradictingFlags(cluster);
+            cluster.start(NodeLifetime.DETACHED).print(output);
+        }
+        if (!output.isJson() && !directoryOption.isDefault()) {
+            output.getWriter()
+                    .printf(
+                            "%nFor client commands, set --config or MERGEQ_CONFIG to %s%n",
+                            directory.getClientConfigFile());
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private void validateCounts() {
+        coordinatorCount.ifPresent(count -> ClusterOptions.requireClusterSize("--coordinators", count));
+        if (workerCount.isPresent() && (workerCount.get() < 0 || workerCount.get() > MAX_WORKER_COUNT)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "--workers must be from 0 to " + MAX_WORKER_COUNT + ", but was " + workerCount.get());
+        }
+    }
+
+    private void createCluster(ClusterDirectory directory) throws IOException {
+        int count = coordinatorCount.orElse(DEFAULT_COORDINATOR_COUNT);
+        int portCount = count * ClusterDefinition.PORTS_PER_COORDINATOR;
+        int basePort = options.basePort.orElseGet(() -> directoryOption.isDefault()
+                ? ClusterOptions.DEFAULT_BASE_PORT
+                : LoopbackPorts.findFreeRange(portCount));
+        ClusterDefinition definition =
+                options.createDefinition(Collections.nCopies(count, HostPort.LOOPBACK_HOST), basePort);
+        for (int port = basePort; port < basePort + portCount; port++) {
+            ClusterStarter.requireFreePort(port, "choose another --base-port");
+        }
+        directory.writeLocalCluster(definition, workerCount.orElse(DEFAULT_WORKER_COUNT));
+    }
+
+    private void rejectContradictingFlags(LocalCluster cluster) {
+        CoordinatorConfig stored =
+                cluster.listNodes(NodeRole.COORDINATOR).get(0).coordinator().orElseThrow();
+        requireStoredValue("--coordinators", coordinatorCount, stored.peers().size());
+        requireStoredValue(
+                "--workers", workerCount, cluster.listNodes(NodeRole.WORKER).size());
+        requireStoredValue("--budget", options.budget, stored.budget());
+        requireStoredValue("--policy", options.policy, stored.policy().orElse(Policy.DEFAULT.toString()));
+        requireStoredValue(
+                "--base-port",
+                options.basePort,
+                stored.peers().get(0).httpAddress().port());
+    }
+
+    private <T> void requireStoredValue(String flag, Optional<T> requested, T stored) {
+        if (requested.isPresent() && !requested.get().equals(stored)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "%s is %s, but the cluster in %s has %s; omit the flag, or use another --data-dir"
+                            .formatted(
+                                    flag,
+                                    requested.get(),
+                                    directoryOption.getDirectory().root(),
+                                    stored));
+        }
+    }
+}

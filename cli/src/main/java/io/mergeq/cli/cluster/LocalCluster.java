@@ -1,0 +1,75 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.ClientConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The processes of a cluster on this machine. */
+public final class LocalCluster {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterDirectory directory;
+    private final List<LocalNode> nodes;
+
+    private LocalCluster(ClusterDirectory directory, List<LocalNode> nodes) {
+        this.directory = directory;
+        this.nodes = nodes;
+    }
+
+    public static LocalCluster load(ClusterDirectory directory) throws IOException {
+        List<LocalNode> nodes = new ArrayList<>();
+        for (NodeRole role : NodeRole.values()) {
+            for (Path nodeDirectory : directory.listNodeDirectories(role)) {
+                nodes.add(LocalNode.load(role, nodeDirectory));
+            }
+        }
+        return new LocalCluster(directory, List.copyOf(nodes));
+    }
+
+    /** Starts the nodes that are down, and returns when all are ready. */
+    public ClusterReport start(NodeLifetime lifetime) {
+        return new ClusterStarter(nodes, createInspector(), lifetime).startCluster();
+    }
+
+    ClusterReport inspect() {
+        return createInspector().inspectCluster();
+    }
+
+    /** Stops every node. Workers go first, so that they can still close their sessions. */
+    public void stop() {
+        stopNodes(listNodes(NodeRole.WORKER));
+        stopNodes(listNodes(NodeRole.COORDINATOR));
+    }
+
+    List<LocalNode> listNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.getRole() == role).toList();
+    }
+
+    private ClusterInspector createInspector() {
+        return new ClusterInspector(nodes, ClientConfig.load(directory.getClientConfigFile()));
+    }
+
+    private static void stopNodes(List<LocalNode> selected) {
+        if (!signalAndWait(selected, ProcessHandle::destroy)
+                && !signalAndWait(selected, ProcessHandle::destroyForcibly)) {
+            throw new CommandException(
+                    ExitStatus.UNAVAILABLE,
+                    "still running after SIGKILL: "
+                            + selected.stream()
+                                    .filter(LocalNode::isRunning)
+                                    .map(LocalNode::name)
+                                    .toList());
+        }
+    }
+
+    private static boolean signalAndWait(List<LocalNode> selected, Consumer<ProcessHandle> signal) {
+        selected.forEach(node -> node.findProcess().ifPresent(signal));
+        return Polling.waitUntil(() -> selected.stream().noneMatch(LocalNode::isRunning), STOP_TIMEOUT);
+    }
+}

@@ -1,0 +1,59 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.node.ProcessLock;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.WorkerConfig;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One node of a cluster on this machine.
+ *
+ * @param directory holds the node's configuration and logs
+ * @param coordinator the node's configuration if it is a coordinator
+ */
+record LocalNode(String name, Path directory, Path dataDirectory, Optional<CoordinatorConfig> coordinator) {
+    static LocalNode load(NodeRole role, Path directory) {
+        if (role == NodeRole.WORKER) {
+            WorkerConfig config = WorkerConfig.load(role.getConfigFile(directory));
+            return new LocalNode(config.name(), directory, config.dataDirectory(), Optional.empty());
+        }
+        CoordinatorConfig config = CoordinatorConfig.load(role.getConfigFile(directory));
+        return new LocalNode(config.nodeId(), directory, config.dataDirectory(), Optional.of(config));
+    }
+
+    NodeRole getRole() {
+        return coordinator.isPresent() ? NodeRole.COORDINATOR : NodeRole.WORKER;
+    }
+
+    Optional<URI> findUrl() {
+        return coordinator.map(config -> config.getHttpUrl(config.getSelf()));
+    }
+
+    List<Integer> getPorts() {
+        return coordinator
+                .map(CoordinatorConfig::getSelf)
+                .map(peer ->
+                        List.of(peer.httpAddress().port(), peer.grpcAddress().port()))
+                .orElse(List.of());
+    }
+
+    Optional<ProcessHandle> findProcess() {
+        return ProcessLock.findOwner(dataDirectory);
+    }
+
+    boolean isRunning() {
+        return findProcess().isPresent();
+    }
+
+    Path getLogFile() {
+        return directory.resolve("node.log");
+    }
+
+    /** Returns the file with the standard output and error of the node's latest process. */
+    Path getConsoleFile() {
+        return directory.resolve("console.log");
+    }
+}

@@ -1,0 +1,48 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.node.NodeRunner;
+import java.io.IOException;
+
+/** Starts a node through the launcher script, which chooses its JVM flags. */
+final class NodeSpawner {
+    /** Keeps the terminal's signals from the node: in a new session, or without setsid (macOS) by ignoring them. */
+    private static final String DETACH_SCRIPT =
+            "command -v setsid >/dev/null && exec setsid \"$@\"; trap '' HUP INT; exec \"$@\"";
+
+    private NodeSpawner() {}
+
+    static Process spawnNode(LocalNode node, NodeLifetime lifetime) throws IOException {
+        String launcher = System.getProperty("mergeq.launcher");
+        if (launcher == null) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "nodes can only be started through the mergeq script, which sets mergeq.launcher");
+        }
+        NodeRole role = node.getRole();
+        ProcessBuilder builder = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        DETACH_SCRIPT,
+                        "sh",
+                        launcher,
+                        role.toString(),
+                        "--config",
+                        role.getConfigFile(node.directory()).toString(),
+                        "--log-file",
+                        node.getLogFile().toString())
+                .directory(node.directory().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(node.getConsoleFile().toFile());
+        if (lifetime == NodeLifetime.OWNED) {
+            builder.environment()
+                    .put(
+                            NodeRunner.OWNER_PID_VARIABLE,
+                            Long.toString(ProcessHandle.current().pid()));
+        }
+        Process process = builder.start();
+        process.getOutputStream().close();
+        return process;
+    }
+}

@@ -1,0 +1,61 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.Role;
+import io.mergeq.config.User;
+import io.mergeq.config.UsersFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Edits the users file of every coordinator in a cluster's directory. The caller holds the directory's lock. */
+final class UserEditor {
+    private final Map<Path, List<User>> usersByFile = new LinkedHashMap<>();
+
+    UserEditor(ClusterDirectory directory) throws IOException {
+        for (Path nodeDirectory : directory.listNodeDirectories(NodeRole.COORDINATOR)) {
+            Path file = nodeDirectory.resolve(UsersFile.FILE_NAME);
+            usersByFile.put(file, new ArrayList<>(UsersFile.load(file)));
+        }
+    }
+
+    void addUser(User user) throws IOException {
+        if (containsUser(user.name())) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "user '" + user.name() + "' already exists; remove it first to replace its token");
+        }
+        usersByFile.values().forEach(users -> users.add(user));
+        saveFiles();
+    }
+
+    void removeUser(String name) throws IOException {
+        if (!containsUser(name)) {
+            throw new CommandException(ExitStatus.NEGATIVE_RESULT, "user '" + name + "' does not exist");
+        }
+        for (List<User> users : usersByFile.values()) {
+            users.removeIf(user -> user.name().equals(name));
+            if (users.stream().noneMatch(user -> user.role() == Role.ADMINISTRATOR)) {
+                throw new CommandException(
+                        ExitStatus.USAGE_ERROR, "removing user '" + name + "' would leave no administrator");
+            }
+        }
+        saveFiles();
+    }
+
+    private boolean containsUser(String name) {
+        return usersByFile.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(user -> user.name().equals(name));
+    }
+
+    private void saveFiles() throws IOException {
+        for (Map.Entry<Path, List<User>> entry : usersByFile.entrySet()) {
+            UsersFile.save(entry.getKey(), entry.getValue());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.mergeq.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+    private final ClusterDefinition cluster =
+            ClusterDefinition.create(List.of(HostPort.LOOPBACK_HOST), 7400, 1, Optional.empty());
+
+    private Path usersFile;
+    private Credentials credentials;
+
+    @BeforeEach
+    void loadCredentials(@TempDir Path directory) throws IOException {
+        Path configFile = directory.resolve("coordinator.yaml");
+        cluster.createCoordinatorConfig(0, directory).save(configFile);
+        credentials = CoordinatorConfig.load(configFile).credentials();
+        usersFile = directory.resolve(UsersFile.FILE_NAME);
+    }
+
+    @Test
+    void acceptsEachTokenOnlyInItsOwnRole() {
+        String peer = cluster.peerToken().value();
+        String worker = cluster.workerToken().value();
+        String administrator = cluster.administratorToken().value();
+        List<String> tokens = List.of(
+                peer, worker, administrator, "", credentials.workerTokenHash().hex());
+
+        assertThat(tokens).filteredOn(credentials::isPeerToken).containsExactly(peer);
+        assertThat(tokens).filteredOn(credentials::isWorkerToken).containsExactly(worker);
+        assertThat(tokens)
+                .filteredOn(token -> credentials.findUser(token).isPresent())
+                .containsExactly(administrator);
+        assertThat(cluster.toString()).doesNotContain(peer, worker, administrator);
+        assertThat(usersFile).content().doesNotContain(administrator);
+    }
+
+    @Test
+    void reloadsChangedUsersFile() throws IOException {
+        Token token = Token.generate();
+        User user = new User("mei", Role.SUBMITTER, token.computeHash());
+
+        UsersFile.save(usersFile, List.of(user));
+
+        assertThat(credentials.findUser(token.value())).contains(user);
+        assertThat(credentials.findUser(cluster.administratorToken().value())).isEmpty();
+    }
+
+    @Test
+    void keepsUsersAfterInvalidEdit() throws IOException {
+        Files.writeString(usersFile, "users: [");
+
+        assertThat(credentials.findUser(cluster.administratorToken().value()))
+                .map(User::role)
+                .contains(Role.ADMINISTRATOR);
+    }
+}
