@@ -1,0 +1,95 @@
+package io.mergeq.coordinator.http;
+
+import com.google.common.primitives.Longs;
+import io.javalin.http.Context;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.TextChecks;
+import io.mergeq.config.Role;
+import io.mergeq.config.User;
+import io.mergeq.core.ChangeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One authenticated request. An accessor throws an {@link ApiException} that names an invalid parameter. */
+final class ApiCall {
+    private final Context context;
+    private final User user;
+    private final RequestBodyReader bodyReader;
+
+    ApiCall(Context context, User user, RequestBodyReader bodyReader) {
+        this.context = context;
+        this.user = user;
+        this.bodyReader = bodyReader;
+    }
+
+    String getUserName() {
+        return user.name();
+    }
+
+    boolean isAdministrator() {
+        return user.role() == Role.ADMINISTRATOR;
+    }
+
+    <T> T readBody(Class<T> type) {
+        return bodyReader.readBody(context, type);
+    }
+
+    /** Returns the path parameter {@code id}. */
+    ChangeId getChangeId() {
+        String id = context.pathParam("id");
+        TextChecks.checkId("id", id);
+        return new ChangeId(id);
+    }
+
+    /** Refuses repeated query parameters and those other than {@code names}, so that a misspelled filter is noticed. */
+    void checkParameterNames(String... names) {
+        context.queryParamMap().forEach((name, values) -> {
+            if (!List.of(names).contains(name)) {
+                throw ApiException.forField(
+                        name, "is not a known query parameter; expected " + String.join(", ", names));
+            } else if (values.size() > 1) {
+                throw ApiException.forField(name, "must be given at most once");
+            }
+        });
+    }
+
+    @Nullable
+    String findParameter(String name) {
+        return context.queryParam(name);
+    }
+
+    long getLongParameter(String name, long defaultValue, long minimum, long maximum) {
+        String text = findParameter(name);
+        if (text == null) {
+            return defaultValue;
+        }
+        Long value = Longs.tryParse(text);
+        if (value == null || value < minimum || value > maximum) {
+            throw ApiException.forField(
+                    name, "must be an integer between " + minimum + " and " + maximum + ", got '" + text + "'");
+        }
+        return value;
+    }
+
+    <E extends Enum<E>> @Nullable E findEnumParameter(String name, Class<E> type) {
+        String text = findParameter(name);
+        if (text == null) {
+            return null;
+        }
+        List<String> names =
+                Stream.of(type.getEnumConstants()).map(ApiJson::formatEnum).toList();
+        if (!names.contains(text)) {
+            throw ApiException.forField(name, "must be one of " + names + ", got '" + text + "'");
+        }
+        return type.getEnumConstants()[names.indexOf(text)];
+    }
+
+    /** Returns the query parameter {@code wait_ms}, which is zero by default. */
+    Duration getWait() {
+        return Duration.ofMillis(getLongParameter("wait_ms", 0, 0, ApiLimits.MAX_WAIT_MS));
+    }
+}

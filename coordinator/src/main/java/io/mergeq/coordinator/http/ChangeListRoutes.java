@@ -1,0 +1,104 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.Page;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.QueueView;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the pending changes in queue order, followed by the final ones, newest first. */
+final class ChangeListRoutes {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+
+    private final QueueService service;
+
+    ChangeListRoutes(QueueService service) {
+        this.service = service;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addGet("/v1/changes", this::listChanges);
+    }
+
+    private ChangePage listChanges(ApiCall call) {
+        call.checkParameterNames("state", "author", "target", "cursor", "limit");
+        ChangeFilter filter = parseFilter(call);
+        ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
+        int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+
+        // This read also makes the history query linearizable.
+        List<ChangeSummary> pending = service.readState(
+                        (queue, planner) -> listPendingChanges(queue, filter, cursor, limit + 1))
+                .join();
+        if (pending.size() > limit) {
+            return new ChangePage(
+                    pending.subList(0, limit),
+                    new ChangeCursor(false, pending.get(limit).sequence()).toString());
+        } else if (filter.state() == ChangeState.PENDING) {
+            return new ChangePage(pending, null);
+        } else if (pending.size() == limit) {
+            return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
+        }
+        return appendFinalChanges(pending, filter, cursor.inHistory() ? cursor.position() : null, limit);
+    }
+
+    private static ChangeFilter parseFilter(ApiCall call) {
+        ChangeState state = call.findEnumParameter("state", ChangeState.class);
+        String target = call.findParameter("target");
+        if (target != null && state != null && state.isFinal()) {
+            throw ApiException.forField(
+                    "target", "selects only pending changes, but state is " + ApiJson.formatEnum(state));
+        }
+        return new ChangeFilter(target == null ? state : ChangeState.PENDING, call.findParameter("author"), target);
+    }
+
+    private static List<ChangeSummary> listPendingChanges(
+            QueueView queue, ChangeFilter filter, ChangeCursor cursor, int limit) {
+        if (cursor.inHistory() || (filter.state() != null && filter.state().isFinal())) {
+            return List.of();
+        }
+        long firstSequence = Objects.requireNonNullElse(cursor.position(), 0L);
+        return queue.getPendingChanges().stream()
+                .filter(change -> change.getSequence() >= firstSequence)
+                .filter(change -> filter.author() == null
+                        || filter.author().equals(change.getSpec().author()))
+                .filter(change -> filter.target() == null || change.getSpec().affectsTarget(filter.target()))
+                .limit(limit)
+                .map(ChangeMapper::toSummary)
+                .toList();
+    }
+
+    private ChangePage appendFinalChanges(
+            List<ChangeSummary> pending, ChangeFilter filter, @Nullable Long historyCursor, int limit) {
+        FinalState state = filter.state() == null
+                ? null
+                : FinalState.valueOf(filter.state().name());
+        Page<FinalChange> page = service.getHistory()
+                .listChanges(
+                        new io.mergeq.coordinator.storage.ChangeFilter(state, filter.author()),
+                        historyCursor,
+                        limit - pending.size());
+        List<ChangeSummary> resolved = page.items().stream()
+                .map(change -> ChangeMapper.toSummary(change.outcome()))
+                .toList();
+        // A change that became final between the two reads is in both lists.
+        Set<String> resolvedIds = resolved.stream().map(ChangeSummary::id).collect(Collectors.toSet());
+        return new ChangePage(
+                Stream.concat(pending.stream().filter(change -> !resolvedIds.contains(change.id())), resolved.stream())
+                        .toList(),
+                page.nextCursor() == null ? null : new ChangeCursor(true, page.nextCursor()).toString());
+    }
+}

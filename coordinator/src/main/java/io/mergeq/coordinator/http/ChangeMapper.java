@@ -1,0 +1,137 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.BuildDetail;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.VerdictDetail;
+import io.mergeq.core.BuildCompletion;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.BuildSpec;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the state machine's changes to response bodies. None of its inputs can reach a payload. */
+final class ChangeMapper {
+    private ChangeMapper() {}
+
+    static ChangeSummary toSummary(PendingChange change) {
+        ChangeSpec spec = change.getSpec();
+        return new ChangeSummary(
+                spec.id().value(),
+                ChangeState.PENDING,
+                change.getSequence(),
+                spec.author(),
+                spec.title(),
+                change.getAcceptedAtMs(),
+                null,
+                spec.targets().size(),
+                change.getDependencies().size(),
+                change.getRunningBuilds().size());
+    }
+
+    static ChangeSummary toSummary(ChangeOutcome outcome) {
+        ChangeSpec spec = outcome.spec();
+        return new ChangeSummary(
+                spec.id().value(),
+                ChangeState.of(outcome.verdict().state()),
+                outcome.sequence(),
+                spec.author(),
+                spec.title(),
+                outcome.acceptedAtMs(),
+                outcome.resolvedAtMs(),
+                spec.targets().size(),
+                0,
+                0);
+    }
+
+    static ChangeDetail toDetail(PendingChange change) {
+        ChangeSpec spec = change.getSpec();
+        return new ChangeDetail(
+                spec.id().value(),
+                ChangeState.PENDING,
+                change.getSequence(),
+                spec.author(),
+                spec.title(),
+                spec.targets(),
+                spec.linesChanged(),
+                formatId(spec.parent()),
+                change.getAcceptedAtMs(),
+                null,
+                change.getDependencies().stream()
+                        .map(dependency -> dependency.getId().value())
+                        .toList(),
+                change.getBuildRecords().stream()
+                        .map(ChangeMapper::toBuildDetail)
+                        .toList(),
+                null);
+    }
+
+    static ChangeDetail toDetail(ChangeOutcome outcome) {
+        ChangeSpec spec = outcome.spec();
+        return new ChangeDetail(
+                spec.id().value(),
+                ChangeState.of(outcome.verdict().state()),
+                outcome.sequence(),
+                spec.author(),
+                spec.title(),
+                spec.targets(),
+                spec.linesChanged(),
+                formatId(spec.parent()),
+                outcome.acceptedAtMs(),
+                outcome.resolvedAtMs(),
+                List.of(),
+                outcome.builds().stream().map(ChangeMapper::toBuildDetail).toList(),
+                toVerdictDetail(outcome.verdict()));
+    }
+
+    private static BuildDetail toBuildDetail(BuildRecord build) {
+        BuildSpec spec = build.spec();
+        BuildCompletion completion = build.completion();
+        return new BuildDetail(
+                spec.id().toString(),
+                spec.kind(),
+                build.state(),
+                spec.assumesLanded().stream().map(ChangeId::value).toList(),
+                spec.assumesNotLanded().stream().map(ChangeId::value).toList(),
+                spec.workerName(),
+                spec.fundedAtMs(),
+                completion == null ? null : completion.finishedAtMs(),
+                build.result(),
+                build.failedTargets(),
+                build.cancelReason());
+    }
+
+    private static VerdictDetail toVerdictDetail(Verdict verdict) {
+        if (verdict instanceof Verdict.Landed landed) {
+            return new VerdictDetail(
+                    "build " + landed.build() + " passed",
+                    landed.build().toString(),
+                    landed.mainlineIndex(),
+                    null,
+                    null,
+                    null,
+                    null);
+        } else if (verdict instanceof Verdict.Failed failed) {
+            return new VerdictDetail(
+                    failed.message(),
+                    formatId(failed.build()),
+                    null,
+                    failed.reason(),
+                    failed.target(),
+                    formatId(failed.conflictsWith()),
+                    null);
+        }
+        String actor = ((Verdict.Cancelled) verdict).actor();
+        return new VerdictDetail("requested by " + actor, null, null, null, null, null, actor);
+    }
+
+    private static @Nullable String formatId(@Nullable Object id) {
+        return id == null ? null : id.toString();
+    }
+}

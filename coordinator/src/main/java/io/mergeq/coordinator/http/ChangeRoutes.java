@@ -1,0 +1,52 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Reads and cancels one change. */
+final class ChangeRoutes {
+    private final QueueService service;
+    private final VerdictWatcher watcher;
+
+    ChangeRoutes(QueueService service, VerdictWatcher watcher) {
+        this.service = service;
+        this.watcher = watcher;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addGet("/v1/changes/{id}", this::getChange);
+        router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
+    }
+
+    private Object getChange(ApiCall call) {
+        call.checkParameterNames("wait_ms");
+        ChangeId id = call.getChangeId();
+        Duration wait = call.getWait();
+        ChangeDetail change = readChange(id);
+        return change.state().isFinal() || wait.isZero()
+                ? change
+                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> readChange(id));
+    }
+
+    private ChangeDetail cancelChange(ApiCall call) {
+        ChangeId id = call.getChangeId();
+        Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), call.isAdministrator()));
+        return readChange(id);
+    }
+
+    private ChangeDetail readChange(ChangeId id) {
+        // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
+        return service.readState((queue, planner) ->
+                        Optional.ofNullable(queue.findPendingChange(id)).map(ChangeMapper::toDetail))
+                .join()
+                .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
+                        .map(change -> ChangeMapper.toDetail(change.outcome())))
+                .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "change " + id + " does not exist"));
+    }
+}

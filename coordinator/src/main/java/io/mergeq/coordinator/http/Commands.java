@@ -1,0 +1,36 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+
+/** Executes commands on behalf of requests. */
+final class Commands {
+    private Commands() {}
+
+    /** Blocks until {@code command} commits, and throws its rejection as an {@link ApiException}. */
+    static void commitCommand(QueueService service, Command command) {
+        service.executeCommand(command).join().ifPresent(rejection -> {
+            throw convertRejection(rejection);
+        });
+    }
+
+    private static ApiException convertRejection(Rejection rejection) {
+        ErrorCode code = switch (rejection.reason()) {
+            case CONFLICTING_CONTENT -> ErrorCode.CONFLICTING_CONTENT;
+            case UNKNOWN_CHANGE, UNKNOWN_BUILD, UNKNOWN_WORKER -> ErrorCode.NOT_FOUND;
+            case CHANGE_FINAL -> ErrorCode.CHANGE_FINAL;
+            case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
+            default -> ErrorCode.INVALID_REQUEST;
+        };
+        String field = switch (rejection.reason()) {
+            case CONFLICTING_CONTENT -> "id";
+            case UNKNOWN_PARENT -> "parent";
+            default -> null;
+        };
+        return new ApiException(new ApiError(code, rejection.message(), field, null));
+    }
+}

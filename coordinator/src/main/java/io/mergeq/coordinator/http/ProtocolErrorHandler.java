@@ -1,0 +1,41 @@
+package io.mergeq.coordinator.http;
+
+import io.javalin.http.ContentType;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the API's error body to requests that Jetty refuses before routing, such as those with a malformed URI. */
+final class ProtocolErrorHandler extends ErrorHandler {
+    static ErrorCode getErrorCode(int status) {
+        return Stream.of(ErrorCode.values())
+                .filter(code -> code.getHttpStatus() == status)
+                .findFirst()
+                .orElse(HttpStatus.isClientError(status) ? ErrorCode.INVALID_REQUEST : ErrorCode.INTERNAL);
+    }
+
+    @Override
+    protected void generateResponse(
+            Request request,
+            Response response,
+            int status,
+            String message,
+            @Nullable Throwable cause,
+            Callback callback) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, ContentType.JSON);
+        Content.Sink.write(
+                response,
+                true,
+                ApiJson.formatJson(new ApiException(getErrorCode(status), message).getError()),
+                callback);
+    }
+}

@@ -1,0 +1,67 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.core.WorkerSession;
+import java.util.List;
+import java.util.Set;
+
+/** Summarizes the queue and the cluster. */
+final class QueueRoutes {
+    private final QueueService service;
+
+    QueueRoutes(QueueService service) {
+        this.service = service;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addGet(
+                "/v1/queue",
+                call -> service.readState((queue, planner) -> summarizeQueue(queue))
+                        .join());
+        router.addGet("/v1/cluster", call -> {
+            List<ClusterStatus.WorkerStatus> workers = service.readState(
+                            (queue, planner) -> listWorkers(queue.getLedger()))
+                    .join();
+            return new ClusterStatus(HealthRoutes.getNodeStatus(service), workers);
+        });
+    }
+
+    private QueueSummary summarizeQueue(QueueView queue) {
+        SlotLedger ledger = queue.getLedger();
+        List<WorkerSession> sessions = ledger.getSessions();
+        int runningCount = (int) ledger.getChargedBuilds().stream()
+                .filter(build -> build.getRecord().state() == BuildState.RUNNING)
+                .count();
+        return new QueueSummary(
+                queue.getTimeMs(),
+                queue.getPendingChanges().size(),
+                queue.getFinalCount(FinalState.LANDED),
+                queue.getFinalCount(FinalState.FAILED),
+                queue.getFinalCount(FinalState.CANCELLED),
+                ledger.getBudget(),
+                runningCount,
+                ledger.getChargedBuilds().size() - runningCount,
+                sessions.size(),
+                sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
+                queue.getLandingPause(),
+                service.getHistory().getLastEventSequence());
+    }
+
+    private static List<ClusterStatus.WorkerStatus> listWorkers(SlotLedger ledger) {
+        Set<String> drainedWorkers = ledger.getDrainedWorkers();
+        return ledger.getSessions().stream()
+                .map(session -> new ClusterStatus.WorkerStatus(
+                        session.workerName(),
+                        session.slotCount(),
+                        ledger.getSessionBuilds(session.id()).size(),
+                        session.suspected(),
+                        drainedWorkers.contains(session.workerName())))
+                .toList();
+    }
+}

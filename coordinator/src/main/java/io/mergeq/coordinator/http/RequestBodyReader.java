@@ -1,0 +1,111 @@
+package io.mergeq.coordinator.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.InputCoercionException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import io.javalin.http.Context;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.JsonErrors;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Parses request bodies strictly: an unknown, repeated or mistyped field is an error that names it. */
+final class RequestBodyReader {
+    private static final ObjectMapper MAPPER = ApiJson.createBuilder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(ApiLimits.MAX_JSON_DEPTH)
+                            .build())
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .withCoercionConfig(
+                    LogicalType.Textual,
+                    text -> text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                            .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+            .build();
+
+    private final int maxBodyBytes;
+
+    RequestBodyReader(int maxBodyBytes) {
+        this.maxBodyBytes = maxBodyBytes;
+    }
+
+    <T> T readBody(Context context, Class<T> type) {
+        try {
+            JsonNode document = MAPPER.readTree(readBytes(context));
+            if (!document.isObject()) {
+                throw createDocumentError();
+            }
+            return MAPPER.treeToValue(document, type);
+        } catch (JsonMappingException e) {
+            throw convertMappingError(e);
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String position =
+                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "invalid JSON" + position + ": " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + e.getMessage());
+        }
+    }
+
+    private byte[] readBytes(Context context) throws IOException {
+        if (context.req().getContentLengthLong() <= maxBodyBytes) {
+            InputStream input = context.req().getInputStream();
+            byte[] body = input.readNBytes(maxBodyBytes);
+            if (input.read() < 0) {
+                return body;
+            }
+        }
+        throw new ApiException(
+                ErrorCode.REQUEST_TOO_LARGE, "the request body must have at most " + maxBodyBytes + " bytes");
+    }
+
+    private static ApiException convertMappingError(JsonMappingException error) {
+        String path = JsonErrors.formatPath(error);
+        if (error.getCause() instanceof ApiException cause) {
+            return cause;
+        } else if (path.isEmpty()) {
+            return createDocumentError();
+        } else if (error instanceof UnrecognizedPropertyException) {
+            return ApiException.forField(path, "is not a known field");
+        } else if (error instanceof MismatchedInputException mismatch) {
+            return ApiException.forField(path, "must be " + JsonErrors.describeType(mismatch.getTargetType()));
+        } else if (error.getCause() instanceof IllegalArgumentException cause) {
+            return convertFieldError(path + ".", cause);
+        }
+        return ApiException.forField(
+                path, error.getCause() instanceof InputCoercionException ? "is out of range" : "is invalid");
+    }
+
+    /** Converts an exception whose message starts with a field's path relative to {@code pathPrefix}. */
+    static ApiException convertFieldError(String pathPrefix, IllegalArgumentException error) {
+        String message = pathPrefix + error.getMessage();
+        return new ApiException(new ApiError(ErrorCode.INVALID_REQUEST, message, message.split(" ", 2)[0], null));
+    }
+
+    private static ApiException createDocumentError() {
+        return new ApiException(ErrorCode.INVALID_REQUEST, "the request body must be one JSON object");
+    }
+}

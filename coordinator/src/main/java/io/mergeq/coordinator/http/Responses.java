@@ -1,0 +1,60 @@
+package io.mergeq.coordinator.http;
+
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes JSON bodies, and maps every failure to an {@link ApiError}. */
+final class Responses {
+    private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
+
+    private Responses() {}
+
+    static void writeJson(Context context, Object body) {
+        context.contentType(ContentType.JSON)
+                .header("Cache-Control", "no-store")
+                .header("X-Content-Type-Options", "nosniff")
+                .result((ApiJson.formatJson(body) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    static void writeFailure(Exception failure, Context context) {
+        ApiError error = convertFailure(failure, context).getError();
+        Long retryAfterMs = error.retryAfterMs();
+        if (retryAfterMs != null) {
+            context.header("Retry-After", Long.toString((retryAfterMs + 999) / 1000));
+        }
+        if (error.code() == ErrorCode.UNAUTHENTICATED) {
+            context.header("WWW-Authenticate", "Bearer");
+        }
+        writeJson(context.status(error.code().getHttpStatus()), error);
+    }
+
+    private static ApiException convertFailure(Throwable failure, Context context) {
+        String route = context.method() + " " + context.path();
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return convertFailure(failure.getCause(), context);
+        } else if (failure instanceof ApiException converted) {
+            return converted;
+        } else if (failure instanceof ServiceUnavailableException unavailable) {
+            ErrorCode code = switch (unavailable.getReason()) {
+                case UNAVAILABLE -> ErrorCode.UNAVAILABLE;
+                case OVERLOADED -> ErrorCode.OVERLOADED;
+            };
+            return new ApiException(code, String.valueOf(unavailable.getMessage()));
+        } else if (failure instanceof HttpResponseException response) {
+            return new ApiException(
+                    ProtocolErrorHandler.getErrorCode(response.getStatus()), "no route matches " + route);
+        }
+        LOG.error("Request {} failed", route, failure);
+        return new ApiException(ErrorCode.INTERNAL, "internal error; see the coordinator's log");
+    }
+}

@@ -1,0 +1,86 @@
+package io.mergeq.coordinator.http;
+
+import com.google.common.hash.Hashing;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.SubmitRequest;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.config.Limits;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
+import io.mergeq.core.Submission;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+
+/** Accepts changes. */
+final class SubmissionRoutes {
+    private final QueueService service;
+    private final int maxTargetCount;
+    private final PendingChangeLimit pendingLimit;
+
+    SubmissionRoutes(QueueService service, Limits limits) {
+        this.service = service;
+        this.maxTargetCount = limits.maxTargetsPerChange();
+        this.pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addPost("/v1/changes", this::submitChange);
+    }
+
+    private SubmitResponse submitChange(ApiCall call) {
+        SubmitRequest request = call.readBody(SubmitRequest.class);
+        checkTargets(request);
+        Submission submission = createSubmission(request, call.getUserName());
+        pendingLimit.admitChange(submission.spec().id());
+        Commands.commitCommand(service, new Command.SubmitChange(submission));
+        return new SubmitResponse(request.id());
+    }
+
+    private void checkTargets(SubmitRequest request) {
+        if (request.targets().size() > maxTargetCount) {
+            throw ApiException.forField(
+                    "targets",
+                    "must have at most " + maxTargetCount + " elements, got "
+                            + request.targets().size());
+        }
+        try {
+            request.simulation().checkTargets(new HashSet<>(request.targets()));
+        } catch (IllegalArgumentException e) {
+            throw RequestBodyReader.convertFieldError("", e);
+        }
+    }
+
+    private static Submission createSubmission(SubmitRequest request, String submitter) {
+        String parent = request.parent();
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(request.id()),
+                Objects.requireNonNullElse(request.author(), submitter),
+                Objects.requireNonNullElse(request.title(), ""),
+                request.targets(),
+                request.linesChanged(),
+                parent == null ? null : new ChangeId(parent));
+        Payload payload = request.simulation().toPayload();
+        return new Submission(spec, payload, submitter, computeDigest(spec, payload));
+    }
+
+    /** Hashes the content with defaults applied and targets sorted. Digests are stored, so the form must not change. */
+    private static String computeDigest(ChangeSpec spec, Payload payload) {
+        List<Object> content = List.of(
+                spec.author(),
+                spec.title(),
+                spec.targets(),
+                spec.linesChanged(),
+                Objects.toString(spec.parent(), ""),
+                payload.type(),
+                payload.data());
+        return Hashing.sha256()
+                .hashString(ApiJson.formatJson(content), StandardCharsets.UTF_8)
+                .toString();
+    }
+}

@@ -1,0 +1,94 @@
+package io.mergeq.coordinator.http;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.CursorExpiredException;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.QueueEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the event log on one thread for all long polls, so that an event wakes only those of its own change. */
+final class VerdictWatcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VerdictWatcher.class);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+    private static final long RETRY_DELAY_MS = 1_000;
+    private static final int BATCH_SIZE = 1_000;
+
+    private final QueueService service;
+    private final SetMultimap<ChangeId, CompletableFuture<Void>> waiters =
+            Multimaps.synchronizedSetMultimap(HashMultimap.create());
+    private final Thread thread = new Thread(this::followEvents, "verdict-watcher");
+
+    private VerdictWatcher(QueueService service) {
+        this.service = service;
+    }
+
+    static VerdictWatcher start(QueueService service) {
+        VerdictWatcher watcher = new VerdictWatcher(service);
+        watcher.thread.setDaemon(true);
+        watcher.thread.start();
+        return watcher;
+    }
+
+    /** Completes normally when change {@code id} is final on this node, or after {@code timeout}. */
+    CompletableFuture<Void> awaitVerdict(ChangeId id, Duration timeout) {
+        CompletableFuture<Void> waiter = new CompletableFuture<>();
+        waiters.put(id, waiter);
+        CompletableFuture<Void> result = waiter.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((unused, failure) -> waiters.remove(id, waiter));
+        if (service.getHistory().findChange(id) != null) {
+            waiter.complete(null);
+        }
+        return result;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void followEvents() {
+        long cursor = 0;
+        try {
+            while (!thread.isInterrupted()) {
+                try {
+                    service.awaitEventAfter(cursor, IDLE_TIMEOUT).get();
+                    cursor = notifyWaiters(cursor);
+                } catch (CursorExpiredException e) {
+                    cursor = e.getOldestSequence();
+                } catch (ExecutionException | RuntimeException e) {
+                    LOG.warn("Cannot read the events after {}; retrying in {} ms", cursor, RETRY_DELAY_MS, e);
+                    Thread.sleep(RETRY_DELAY_MS);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Completes the waiters of the changes resolved after {@code cursor}, and returns the next cursor. */
+    private long notifyWaiters(long cursor) throws CursorExpiredException {
+        long lastSequence = service.getHistory().getLastEventSequence();
+        if (waiters.isEmpty()) {
+            return lastSequence;
+        }
+        List<LoggedEvent> events = service.getHistory().readEvents(cursor, BATCH_SIZE);
+        for (LoggedEvent logged : events) {
+            if (logged.event() instanceof QueueEvent.ChangeResolved resolved) {
+                waiters.removeAll(resolved.outcome().spec().id()).forEach(waiter -> waiter.complete(null));
+            }
+        }
+        return cursor + events.size();
+    }
+}
