@@ -116,16 +116,23 @@ final class BuildManager {
             }
         }
         Set<ChangeId> excludedIds = new HashSet<>(assumesNotLanded);
+        requireParentInPath(head, head, excludedIds);
         for (PendingChange dependency : head.dependencies) {
-            PendingChange parent = dependency.pendingParent;
             if (excludedIds.contains(dependency.getId())) {
                 excluded.add(dependency);
-            } else if (parent != null && excludedIds.contains(parent.getId())) {
-                throw new CommandRejectedException(
-                        INVALID_PATH, "path of " + head + " includes " + dependency + " without its parent " + parent);
             } else {
+                requireParentInPath(head, dependency, excludedIds);
                 included.add(dependency);
             }
+        }
+    }
+
+    private static void requireParentInPath(PendingChange head, PendingChange change, Set<ChangeId> excludedIds)
+            throws CommandRejectedException {
+        PendingChange parent = change.pendingParent;
+        if (parent != null && excludedIds.contains(parent.getId())) {
+            throw new CommandRejectedException(
+                    INVALID_PATH, "path of " + head + " includes " + change + " without its parent " + parent);
         }
     }
 

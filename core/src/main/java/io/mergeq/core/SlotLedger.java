@@ -74,6 +74,11 @@ public final class SlotLedger {
         return Collections.unmodifiableSet(drainedWorkers);
     }
 
+    /** Returns whether {@code session} gets new builds when it has a free slot. */
+    boolean acceptsBuilds(WorkerSession session) {
+        return !session.suspected() && !drainedWorkers.contains(session.workerName());
+    }
+
     void setBudget(int budget) {
         this.budget = budget;
     }
@@ -139,8 +144,7 @@ public final class SlotLedger {
     }
 
     private void addIfAvailable(SessionSlots slots) {
-        WorkerSession session = slots.session;
-        if (slots.getFreeCount() > 0 && !session.suspected() && !drainedWorkers.contains(session.workerName())) {
+        if (slots.getFreeCount() > 0 && acceptsBuilds(slots.session)) {
             availableSessions.add(slots);
             availableSlotCount += slots.getFreeCount();
         }

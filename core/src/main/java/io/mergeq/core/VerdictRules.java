@@ -48,12 +48,15 @@ public final class VerdictRules {
     /**
      * Returns the latest matching failure of {@code change} if a second failure confirms it: another failed build of
      * this head, or a failed build of a dependent that included the change and does not blame only other targets.
+     * A matching probe that passed overrides fewer than {@link #MAX_MATCHING_FAILURES} failures.
      */
     public static @Nullable MatchingFailure findConfirmedFailure(PendingChange change) {
         List<MatchingFailure> failures = findMatchingFailures(change);
         for (int index = failures.size() - 1; index >= 0; index--) {
-            if (failures.size() > 1 || isConfirmed(failures.get(index))) {
-                return failures.get(index);
+            MatchingFailure failure = failures.get(index);
+            if ((failures.size() > 1 || isConfirmed(failure))
+                    && (!isOverriddenByProbe(failure) || hasReachedFailureLimit(change))) {
+                return failure;
             }
         }
         return null;
@@ -86,6 +89,7 @@ public final class VerdictRules {
                 .map(build -> build.getSpec().workerName())
                 .toList();
         long workerCount = ledger.getSessions().stream()
+                .filter(ledger::acceptsBuilds)
                 .map(WorkerSession::workerName)
                 .distinct()
                 .count();
@@ -126,6 +130,16 @@ public final class VerdictRules {
         return false;
     }
 
+    /** Returns whether a probe passed under the assumptions that {@code failure} depends on. */
+    private static boolean isOverriddenByProbe(MatchingFailure failure) {
+        String target = failure.target();
+        return failure.build().getHead().conclusiveBuilds.stream()
+                .filter(build -> build.getKind() == BuildKind.PROBE)
+                .map(Build::getRecord)
+                .anyMatch(record -> record.result() == BuildResult.PASSED
+                        && !(target == null ? record.isContradicted() : record.isContradictedOn(target)));
+    }
+
     private static boolean isConfirmed(MatchingFailure failure) {
         PendingChange change = failure.build().getHead();
         Stream<Build> dependentBuilds = change.dependents.stream()
@@ -134,9 +148,17 @@ public final class VerdictRules {
         return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds)
                 .filter(build -> build != failure.build())
                 .map(Build::getRecord)
-                .anyMatch(record -> record.result() == BuildResult.FAILED
-                        && (failure.target() == null
-                                || record.failedTargets().isEmpty()
-                                || record.failedTargets().contains(failure.target())));
+                .anyMatch(record ->
+                        record.result() == BuildResult.FAILED && canShareCause(failure, record.failedTargets()));
+    }
+
+    /** Returns whether a failed build that names {@code failedTargets} can have the same cause as {@code failure}. */
+    private static boolean canShareCause(MatchingFailure failure, List<String> failedTargets) {
+        if (failedTargets.isEmpty()) {
+            return true;
+        }
+        return failure.target() != null
+                ? failedTargets.contains(failure.target())
+                : failedTargets.stream().anyMatch(failure.build().getHead().getSpec()::affectsTarget);
     }
 }

@@ -1,0 +1,119 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailureTest {
+    private final TestQueue queue = new TestQueue();
+
+    @BeforeEach
+    void submitConflictingChanges() {
+        queue.submitChange("a", "x");
+        queue.submitChange("b", "x", "y");
+    }
+
+    @Test
+    void failureNeedsConfirmation() {
+        queue.runFailingBuilds("a", 1, "x");
+        queue.assertCannotFail("a");
+        queue.runFailingBuilds("a", 1, "x");
+        queue.failChange("a");
+
+        assertThat(queue.findVerdict("a"))
+                .isEqualTo(new Verdict.Failed(
+                        FailureReason.BUILD_FAILED, "build b2 failed on target x", new BuildId(2), "x", null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dependentConfirmsAFailureUnlessItBlamesOnlyOtherTargets(boolean namesTarget) {
+        queue.runFailingBuilds("a", 1, namesTarget ? new String[] {"x"} : new String[0]);
+        queue.runFailingBuilds("b", 1, "y");
+        queue.finishBuild(queue.fundPath("b", "a"), BuildResult.FAILED, "x");
+        queue.assertCannotFail("a");
+
+        queue.runFailingBuilds("b", 1, "x");
+        queue.failChange("a");
+    }
+
+    @Test
+    void failuresOfDependentsAloneDoNotFailAChange() {
+        queue.runFailingBuilds("b", 2, "x");
+        queue.assertCannotFail("a");
+    }
+
+    @Test
+    void failureOnAnUnsharedTargetDoesNotWaitForDependencies() {
+        queue.runFailingBuilds("b", 2, "y");
+        queue.failChange("b");
+        assertThat(queue.findVerdict("a")).isNull();
+    }
+
+    @Test
+    void failureWithoutATargetWaitsForEveryDependency() {
+        queue.runFailingBuilds("b", 2);
+        queue.assertCannotFail("b");
+        queue.landChange("a");
+        queue.failChange("b");
+    }
+
+    @Test
+    void changeDoesNotFailForADependencyThatDoesNotLand() {
+        queue.runFailingBuilds("b", VerdictRules.MAX_MATCHING_FAILURES, "x");
+        queue.assertCannotFail("b");
+        queue.cancelChange("a");
+        queue.assertCannotFail("b");
+    }
+
+    @Test
+    void probeFailuresDoNotCountIfAnOmittedDependencyLands() {
+        runTwoFailingProbes();
+        queue.landChange("a");
+        queue.assertCannotFail("b");
+    }
+
+    @Test
+    void probeFailuresCountIfNoOmittedDependencyLands() {
+        runTwoFailingProbes();
+        queue.assertCannotFail("b");
+        queue.cancelChange("a");
+        queue.failChange("b");
+    }
+
+    @Test
+    void matchingPassOverridesFailures() {
+        queue.runFailingBuilds("b", 2, "y");
+        queue.finishBuild(queue.fundPath("b"), BuildResult.PASSED);
+        queue.assertCannotFail("b");
+        queue.landChange("a");
+        assertThat(queue.findVerdict("b")).isInstanceOf(Verdict.Landed.class);
+    }
+
+    @Test
+    void matchingProbePassOverridesFailuresUpToTheFailureLimit() {
+        queue.finishBuild(queue.fundBuild("a", BuildKind.PROBE), BuildResult.PASSED);
+        queue.runFailingBuilds("a", VerdictRules.MAX_MATCHING_FAILURES - 1, "x");
+        queue.assertCannotFail("a");
+        queue.runFailingBuilds("a", 1, "x");
+        assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    @Test
+    void probePassDoesNotOverrideAConflictWithALandedDependency() {
+        queue.finishBuild(queue.fundBuild("b", BuildKind.PROBE), BuildResult.PASSED);
+        queue.landChange("a");
+        queue.runFailingBuilds("b", 2, "x");
+        queue.failChange("b");
+        assertThat(queue.findFailureReason("b")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    private void runTwoFailingProbes() {
+        for (int index = 0; index < 2; index++) {
+            queue.finishBuild(queue.fundBuild("b", BuildKind.PROBE), BuildResult.FAILED, "x");
+        }
+    }
+}

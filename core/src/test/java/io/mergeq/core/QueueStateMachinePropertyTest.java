@@ -1,0 +1,96 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class QueueStateMachinePropertyTest {
+    private static final int COMMAND_COUNT = 600;
+    private static final Command INITIALIZATION = new Command.InitializeQueue(10);
+
+    @Property(seed = "1", tries = 150, shrinking = ShrinkingMode.OFF)
+    void invariantsHoldAfterEveryCommandAndEveryChangeCanFinish(@ForAll long seed) {
+        QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+        QueueView queue = machine.getView();
+        ReferenceModel model = new ReferenceModel();
+        Consumer<Command> applyAndCheck = command -> {
+            machine.applyCommand(queue.getTimeMs() + 1, command).events().forEach(model::applyEvent);
+            model.checkInvariants(queue);
+        };
+        applyAndCheck.accept(INITIALIZATION);
+        RandomCommands commands = new RandomCommands(new SplittableRandom(seed), queue);
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            applyAndCheck.accept(commands.generateCommand());
+        }
+
+        finishAllChanges(queue, applyAndCheck);
+        assertThat(queue.getPendingChanges()).isEmpty();
+        assertThat(queue.getLedger().getChargedBuilds()).isEmpty();
+    }
+
+    @Property(seed = "2", tries = 100, shrinking = ShrinkingMode.OFF)
+    void rejectedOrRepeatedCommandChangesNothing(@ForAll long seed) {
+        QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+        QueueStateMachine filteredMachine = new QueueStateMachine(new InMemoryChangeHistory());
+        RandomCommands commands = new RandomCommands(new SplittableRandom(seed), machine.getView());
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            Command command = index == 0 ? INITIALIZATION : commands.generateCommand();
+            Transition transition = machine.applyCommand(0, command);
+            if (transition.rejection() == null && !transition.events().isEmpty()) {
+                assertThat(filteredMachine.applyCommand(0, command)).isEqualTo(transition);
+            }
+            assertThat(machine.createSnapshot()).isEqualTo(filteredMachine.createSnapshot());
+        }
+    }
+
+    @Property(seed = "3", tries = 100, shrinking = ShrinkingMode.OFF)
+    void machineRestoredAtAnyPointBehavesIdentically(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        QueueStateMachine original = new QueueStateMachine(new InMemoryChangeHistory());
+        InMemoryChangeHistory restoredHistory = new InMemoryChangeHistory();
+        QueueStateMachine restored = new QueueStateMachine(restoredHistory);
+        RandomCommands commands = new RandomCommands(random, original.getView());
+        Map<BuildId, BuildRequest> requestsAtFunding = new HashMap<>();
+        int restoreInterval = random.nextBoolean() ? 1 : random.nextInt(2, 50);
+        for (int index = 0; index < COMMAND_COUNT; index++) {
+            if (index % restoreInterval == 0) {
+                restored = QueueStateMachine.restoreSnapshot(restored.createSnapshot(), restoredHistory);
+            }
+            Command command = index == 0 ? INITIALIZATION : commands.generateCommand();
+            long previousTimeMs = original.getView().getTimeMs();
+            long timeMs = previousTimeMs + random.nextInt(-5, 10);
+            Transition expected = original.applyCommand(timeMs, command);
+
+            assertThat(expected.timeMs()).isEqualTo(Math.max(previousTimeMs, timeMs));
+            assertThat(restored.applyCommand(timeMs, command)).isEqualTo(expected);
+            assertThat(restored.createSnapshot()).isEqualTo(original.createSnapshot());
+            for (Build build : restored.getView().getLedger().getChargedBuilds()) {
+                BuildRequest request = restored.createBuildRequest(build);
+                assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
+            }
+        }
+    }
+
+    private static void finishAllChanges(QueueView queue, Consumer<Command> applyCommand) {
+        SlotLedger ledger = queue.getLedger();
+        ledger.getSessions().forEach(session -> applyCommand.accept(new Command.CloseSession(session.id())));
+        SessionId session = new SessionId("healthy");
+        applyCommand.accept(new Command.OpenSession(session, "healthy", 1));
+        applyCommand.accept(new Command.SetBudget(1, "admin"));
+        applyCommand.accept(new Command.ResumeLanding("admin"));
+        for (PendingChange change : List.copyOf(queue.getPendingChanges())) {
+            applyCommand.accept(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
+            for (Build build : ledger.getSessionBuilds(session)) {
+                applyCommand.accept(
+                        new Command.FinishBuild(build.getId(), session, BuildReport.of(BuildResult.PASSED)));
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.mergeq.core;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Generates commands that mostly fit the queue's state, and are sometimes stale, repeated or invalid. */
+final class RandomCommands {
+    private static final List<String> TARGETS = List.of("t0", "t0", "t1", "t1", "t2", "t3", "t4", "t5");
+
+    private final SplittableRandom random;
+    private final QueueView queue;
+    private int changeCount;
+
+    RandomCommands(SplittableRandom random, QueueView queue) {
+        this.random = random;
+        this.queue = queue;
+    }
+
+    Command generateCommand() {
+        int draw = random.nextInt(100);
+        if (draw < 12) {
+            return generateSubmission();
+        } else if (draw < 52) {
+            return generateFunding();
+        } else if (draw < 78) {
+            return generateReport();
+        } else if (draw < 87) {
+            return new Command.FailChange(chooseChange(), null);
+        }
+        String workerName = "w" + random.nextInt(3);
+        SessionId session = new SessionId(workerName + "-" + random.nextInt(2));
+        return switch (random.nextInt(13)) {
+            case 0, 1 -> new Command.CancelChange(chooseChange(), "admin", random.nextBoolean());
+            case 2 -> new Command.PreemptBuild(generateReport().build());
+            case 3 -> new Command.SetSessionSuspected(session, random.nextInt(3) == 0);
+            case 4 -> new Command.CloseSession(session);
+            case 5 -> new Command.SetBudget(random.nextInt(-1, 20), "admin");
+            case 6, 7 ->
+                random.nextInt(6) == 0
+                        ? new Command.PauseLanding("reason", "admin")
+                        : new Command.ResumeLanding("admin");
+            case 8 -> new Command.SetWorkerDrained(workerName, random.nextInt(3) == 0, "admin");
+            case 9 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
+            default -> new Command.OpenSession(session, workerName, random.nextInt(7));
+        };
+    }
+
+    private Command generateSubmission() {
+        boolean repeated = random.nextInt(20) < queue.getPendingChanges().size();
+        String id = repeated ? chooseChange().value() : "c" + changeCount++;
+        String parent = random.nextInt(4) == 0 ? chooseChange().value() : null;
+        String secondTarget = random.nextInt(30) == 0 ? ChangeSpec.ALL_TARGETS : chooseElement(TARGETS);
+        return TestQueue.createSubmission(id, parent, chooseElement(TARGETS), secondTarget);
+    }
+
+    private Command generateFunding() {
+        BuildKind kind = random.nextBoolean() ? BuildKind.SPECULATIVE : chooseElement(List.of(BuildKind.values()));
+        List<ChangeId> excluded = Stream.generate(this::chooseChange)
+                .limit(kind == BuildKind.PROBE ? 0 : random.nextInt(4))
+                .toList();
+        return new Command.FundBuild(chooseChange(), kind, excluded);
+    }
+
+    private Command.FinishBuild generateReport() {
+        BuildResult result = random.nextBoolean()
+                ? chooseElement(List.of(BuildResult.PASSED, BuildResult.FAILED))
+                : chooseElement(List.of(BuildResult.values()));
+        List<String> failedTargets = Stream.generate(() -> chooseElement(TARGETS))
+                .limit(result == BuildResult.FAILED ? random.nextInt(3) : 0)
+                .toList();
+        BuildReport report = new BuildReport(result, failedTargets, "");
+        Collection<Build> builds = queue.getLedger().getChargedBuilds();
+        if (builds.isEmpty() || random.nextInt(10) == 0) {
+            return new Command.FinishBuild(new BuildId(random.nextInt(100)), new SessionId("w0-0"), report);
+        }
+        BuildSpec build = chooseElement(builds).getSpec();
+        return new Command.FinishBuild(build.id(), build.session(), report);
+    }
+
+    private ChangeId chooseChange() {
+        return queue.getPendingChanges().isEmpty() || random.nextInt(10) == 0
+                ? new ChangeId("c" + random.nextInt(changeCount + 1))
+                : chooseElement(queue.getPendingChanges()).getId();
+    }
+
+    private <T> T chooseElement(Collection<T> elements) {
+        return List.copyOf(elements).get(random.nextInt(elements.size()));
+    }
+}

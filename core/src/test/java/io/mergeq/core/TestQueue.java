@@ -1,0 +1,135 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Drives a state machine with string ids. Each command takes one second, and must succeed unless stated otherwise. */
+final class TestQueue {
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+
+    /** Creates a queue with a budget of 1,000 and one worker that has as many slots. */
+    TestQueue() {
+        this(1_000);
+        openSession("worker", 1_000);
+    }
+
+    /** Creates a queue without workers. */
+    TestQueue(int budget) {
+        applyCommand(new Command.InitializeQueue(budget));
+    }
+
+    static Command createSubmission(String id, String parent, String... targets) {
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(id), "author", "title", List.of(targets), 1, parent == null ? null : new ChangeId(parent));
+        return new Command.SubmitChange(
+                new Submission(spec, new Payload("test/1", id, createIds("a")), "submitter", spec.toString()));
+    }
+
+    static Command createFunding(String head, BuildKind kind, String... assumesNotLanded) {
+        return new Command.FundBuild(new ChangeId(head), kind, createIds(assumesNotLanded));
+    }
+
+    static List<ChangeId> createIds(String... ids) {
+        return Arrays.stream(ids).map(ChangeId::new).toList();
+    }
+
+    List<QueueEvent> applyCommand(Command command) {
+        Transition transition = machine.applyCommand(getView().getTimeMs() + 1_000, command);
+        assertThat(transition.rejection()).isNull();
+        return transition.events();
+    }
+
+    void assertRejected(Command command, Rejection.Reason expectedReason) {
+        assertThat(machine.applyCommand(0, command).rejection())
+                .isNotNull()
+                .extracting(Rejection::reason)
+                .isEqualTo(expectedReason);
+    }
+
+    void assertCannotFail(String id) {
+        assertRejected(new Command.FailChange(new ChangeId(id), null), Rejection.Reason.INSUFFICIENT_EVIDENCE);
+    }
+
+    SessionId openSession(String workerName, int slotCount) {
+        SessionId session = new SessionId(workerName + "@" + getView().getTimeMs());
+        applyCommand(new Command.OpenSession(session, workerName, slotCount));
+        return session;
+    }
+
+    List<QueueEvent> submitChange(String id, String... targets) {
+        return applyCommand(createSubmission(id, null, targets));
+    }
+
+    void submitStackedChange(String id, String parent, String... targets) {
+        applyCommand(createSubmission(id, parent, targets));
+    }
+
+    List<QueueEvent> cancelChange(String id) {
+        return applyCommand(new Command.CancelChange(new ChangeId(id), "submitter", false));
+    }
+
+    List<QueueEvent> failChange(String id) {
+        return applyCommand(new Command.FailChange(new ChangeId(id), null));
+    }
+
+    void landChange(String id) {
+        finishBuild(fundPath(id), BuildResult.PASSED);
+        assertThat(findVerdict(id)).isInstanceOf(Verdict.Landed.class);
+    }
+
+    BuildSpec fundPath(String head, String... assumesNotLanded) {
+        return fundBuild(head, BuildKind.SPECULATIVE, assumesNotLanded);
+    }
+
+    BuildSpec fundBuild(String head, BuildKind kind, String... assumesNotLanded) {
+        return ((QueueEvent.BuildFunded) applyCommand(createFunding(head, kind, assumesNotLanded))
+                        .get(0))
+                .build();
+    }
+
+    List<QueueEvent> finishBuild(BuildSpec build, BuildResult result, String... failedTargets) {
+        return applyCommand(new Command.FinishBuild(
+                build.id(), build.session(), new BuildReport(result, List.of(failedTargets), "")));
+    }
+
+    /** Runs {@code count} failing builds of the path that assumes that every dependency of {@code head} lands. */
+    void runFailingBuilds(String head, int count, String... failedTargets) {
+        for (int index = 0; index < count; index++) {
+            finishBuild(fundPath(head), BuildResult.FAILED, failedTargets);
+        }
+    }
+
+    QueueView getView() {
+        return machine.getView();
+    }
+
+    SlotLedger getLedger() {
+        return getView().getLedger();
+    }
+
+    List<String> getDependencies(String id) {
+        return getView().findPendingChange(new ChangeId(id)).getDependencies().stream()
+                .map(PendingChange::toString)
+                .toList();
+    }
+
+    CancelReason findCancelReason(BuildSpec build) {
+        return getLedger().findChargedBuild(build.id()).getRecord().cancelReason();
+    }
+
+    BuildRequest createBuildRequest(BuildSpec build) {
+        return machine.createBuildRequest(getLedger().findChargedBuild(build.id()));
+    }
+
+    Verdict findVerdict(String id) {
+        FinalChange change = history.findChange(new ChangeId(id));
+        return change == null ? null : change.outcome().verdict();
+    }
+
+    FailureReason findFailureReason(String id) {
+        return findVerdict(id) instanceof Verdict.Failed failed ? failed.reason() : null;
+    }
+}
