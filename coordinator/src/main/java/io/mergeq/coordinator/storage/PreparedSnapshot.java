@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The state after one log entry, which any thread can write while later entries are applied. Write it before the next
- * snapshot is prepared.
+ * snapshot is prepared or loaded.
  */
 public final class PreparedSnapshot {
     static final String QUEUE_FILE_NAME = "queue.snapshot";

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.storage;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,12 +26,14 @@ import org.rocksdb.WriteBatch;
 final class RocksDbKeyValueStore implements KeyValueStore {
     private final Path databaseDirectory;
     private final Path stagingDirectory;
+    private final FileChannel directoryLock;
     private final RocksDbSettings settings;
     private RocksDB database;
 
     RocksDbKeyValueStore(Path workingDirectory) throws IOException {
         databaseDirectory = workingDirectory.resolve("database");
         stagingDirectory = workingDirectory.resolve("checkpoint");
+        directoryLock = StorageFiles.lockDirectory(workingDirectory);
         StorageFiles.deleteDirectory(stagingDirectory);
         StorageFiles.deleteDirectory(databaseDirectory);
         Files.createDirectories(databaseDirectory);
@@ -141,6 +144,11 @@ final class RocksDbKeyValueStore implements KeyValueStore {
     public void close() {
         database.close();
         settings.close();
+        try {
+            directoryLock.close();
+        } catch (IOException exception) {
+            throw new StorageException("cannot unlock the history database " + databaseDirectory, exception);
+        }
     }
 
     private RocksDB openDatabase(boolean createIfMissing) {

@@ -29,6 +29,18 @@ final class StorageFiles {
         }
     }
 
+    /** Creates {@code directory}, and excludes other processes from it until the returned channel is closed. */
+    static FileChannel lockDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory);
+        FileChannel channel =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new StorageException(directory + " is in use by another process");
+        }
+        return channel;
+    }
+
     static List<Path> listFiles(Path directory) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.sorted().toList();

@@ -1,0 +1,94 @@
+package io.mergeq.protocol.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.Rejection;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class StoredFormatTest {
+    private static final LogEntry ENTRY = new LogEntry(7, List.of(new Command.SetBudget(800, "admin")));
+
+    @Property(seed = "1", tries = 500)
+    void logEntryRoundTrips(@ForAll long seed) {
+        LogEntry entry = new RandomValues(seed).generateValue(LogEntry.class);
+        assertThat(LogEntryCodec.decodeEntry(LogEntryCodec.encodeEntry(entry))).isEqualTo(entry);
+    }
+
+    @Property(seed = "1", tries = 200)
+    void rejectionRoundTrips(@ForAll long seed) {
+        Rejection rejection = new RandomValues(seed).generateValue(Rejection.class);
+        assertThat(CommandCodec.decodeRejection(CommandCodec.encodeRejection(rejection)))
+                .isEqualTo(rejection);
+    }
+
+    @Property(seed = "1", tries = 200)
+    void snapshotRoundTrips(@ForAll long seed) {
+        QueueSnapshot snapshot = new RandomValues(seed).generateValue(QueueSnapshot.class);
+        assertThat(SnapshotCodec.decodeSnapshot(SnapshotCodec.encodeSnapshot(snapshot), "snapshot"))
+                .isEqualTo(snapshot);
+    }
+
+    @Property(seed = "1", tries = 200)
+    void finalChangeRoundTrips(@ForAll long seed) {
+        FinalChange change = new RandomValues(seed).generateValue(FinalChange.class);
+        assertThat(FinalChangeCodec.decodeChange(FinalChangeCodec.encodeChange(change)))
+                .isEqualTo(change);
+    }
+
+    @Property(seed = "1", tries = 500)
+    void eventRoundTrips(@ForAll long seed, @ForAll long timeMs) {
+        QueueEvent event = new RandomValues(seed).generateValue(QueueEvent.class);
+        Map<ChangeId, ChangeOutcome> outcomes = event instanceof QueueEvent.ChangeResolved resolved
+                ? Map.of(resolved.outcome().spec().id(), resolved.outcome())
+                : Map.of();
+        assertThat(EventCodec.decodeEvent(EventCodec.encodeEvent(timeMs, event), outcomes::get))
+                .isEqualTo(new EventCodec.TimedEvent(timeMs, event));
+    }
+
+    @Test
+    void detectsEveryBitFlipAndTruncation() {
+        byte[] bytes = LogEntryCodec.encodeEntry(ENTRY);
+        for (int bitIndex = 0; bitIndex < bytes.length * Byte.SIZE; bitIndex++) {
+            byte[] flipped = bytes.clone();
+            flipped[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            for (byte[] corrupt : List.of(flipped, Arrays.copyOf(bytes, bitIndex / Byte.SIZE))) {
+                assertThatThrownBy(() -> LogEntryCodec.decodeEntry(corrupt))
+                        .isInstanceOf(StoredFormatException.class)
+                        .hasMessageStartingWith("log entry is corrupt");
+            }
+        }
+    }
+
+    @Test
+    void rejectsUnknownFormatVersion() {
+        byte[] bytes = LogEntryCodec.encodeEntry(ENTRY);
+        bytes[0] = 99;
+        int checksumOffset = bytes.length - Integer.BYTES;
+        ByteBuffer.wrap(bytes).putInt(checksumOffset, Envelope.computeChecksum(bytes, checksumOffset));
+        assertThatThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+                .hasMessage("log entry has format version 99, but this release reads only version 1");
+    }
+
+    @Test
+    void rejectsUnknownCommandTypeAndEnumValue() {
+        var command = LogProto.Command.newBuilder();
+        assertThatThrownBy(() -> CommandCodec.decodeCommand(command.build())).isInstanceOf(StoredFormatException.class);
+        command.getFundBuildBuilder().setKindValue(99);
+        assertThatThrownBy(() -> CommandCodec.decodeCommand(command.build()))
+                .isInstanceOf(StoredFormatException.class)
+                .hasMessageContaining("BuildKind");
+    }
+}
