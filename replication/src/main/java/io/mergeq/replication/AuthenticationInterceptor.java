@@ -1,23 +1,21 @@
 package io.mergeq.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.mergeq.protocol.transport.CredentialHeaders;
-import java.security.MessageDigest;
+import java.util.function.Predicate;
 
 /** Refuses a call on its headers alone, so that no message of an unauthenticated caller is parsed. */
 final class AuthenticationInterceptor implements ServerInterceptor {
     private final String clusterId;
-    private final byte[] token;
+    private final Predicate<String> isValidToken;
 
-    AuthenticationInterceptor(String clusterId, String token) {
+    AuthenticationInterceptor(String clusterId, Predicate<String> isValidToken) {
         this.clusterId = clusterId;
-        this.token = token.getBytes(UTF_8);
+        this.isValidToken = isValidToken;
     }
 
     @Override
@@ -28,7 +26,7 @@ final class AuthenticationInterceptor implements ServerInterceptor {
             return refuseCall(call, "this coordinator is not a member of cluster " + callerClusterId);
         }
         String callerToken = headers.get(CredentialHeaders.TOKEN);
-        if (callerToken == null || !MessageDigest.isEqual(callerToken.getBytes(UTF_8), token)) {
+        if (callerToken == null || !isValidToken.test(callerToken)) {
             return refuseCall(
                     call, "invalid token for " + call.getMethodDescriptor().getServiceName());
         }

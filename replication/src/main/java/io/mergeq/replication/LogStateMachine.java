@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onFatalError}. An exception from any
- * method but {@link #saveSnapshot} is fatal.
+ * method but {@link #captureSnapshot} is fatal.
  *
  * <p>The state machine must start empty in every process: it receives the latest snapshot, if one exists, and then every
  * later entry.
@@ -21,11 +21,8 @@ public interface LogStateMachine<C> {
     /** This node no longer leads. Follows each {@link #onLeaderStart} at most once. */
     void onLeaderStop();
 
-    /**
-     * Writes the current state into the empty {@code directory}; subdirectories and hard links are allowed. The files
-     * must not change afterwards. The log computes their checksums and syncs them on another thread.
-     */
-    void saveSnapshot(Path directory) throws IOException;
+    /** Captures the current state. No entry is applied until this returns. */
+    CapturedSnapshot captureSnapshot();
 
     /** Replaces the state with the verified snapshot in {@code directory}, which is read-only and deleted later. */
     void loadSnapshot(Path directory) throws IOException;

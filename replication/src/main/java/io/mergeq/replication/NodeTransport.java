@@ -1,5 +1,7 @@
 package io.mergeq.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.InsecureServerCredentials;
@@ -15,10 +17,13 @@ import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.TransportOptions.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +60,15 @@ public final class NodeTransport implements AutoCloseable {
 
     /** Serves {@code service} to callers that present the cluster id and the peer token. */
     public void addPeerService(BindableService service) {
-        addService(service, options.peerToken());
+        addService(
+                service,
+                token -> MessageDigest.isEqual(
+                        token.getBytes(UTF_8), options.peerToken().getBytes(UTF_8)));
     }
 
     /** Serves {@code service} to callers that present the cluster id and the worker token. */
     public void addWorkerService(BindableService service) {
-        addService(service, options.workerToken());
+        addService(service, options.isWorkerToken());
     }
 
     /** Returns the sorted ids of the other coordinators. */
@@ -86,6 +94,11 @@ public final class NodeTransport implements AutoCloseable {
         server = serverBuilder.build().start();
     }
 
+    /** Returns the port of the started server, which the system chooses if the listen address has port 0. */
+    public int getListenPort() {
+        return Objects.requireNonNull(server, "the server has not started").getPort();
+    }
+
     @Override
     public void close() {
         peerChannels.values().forEach(ManagedChannel::shutdownNow);
@@ -98,12 +111,12 @@ public final class NodeTransport implements AutoCloseable {
         }
     }
 
-    private void addService(BindableService service, String token) {
+    private void addService(BindableService service, Predicate<String> isValidToken) {
         if (server != null) {
             throw new IllegalStateException("services must be added before start()");
         }
-        serverBuilder.addService(
-                ServerInterceptors.intercept(service, new AuthenticationInterceptor(options.clusterId(), token)));
+        serverBuilder.addService(ServerInterceptors.intercept(
+                service, new AuthenticationInterceptor(options.clusterId(), isValidToken)));
     }
 
     private static ServerCredentials loadCredentials(@Nullable TlsFiles tls) throws IOException {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,10 @@ public record TransportOptions(
         RpcAddress listenAddress,
         Map<String, RpcAddress> members,
         String peerToken,
-        String workerToken,
+        Predicate<String> isWorkerToken,
         @Nullable TlsFiles tls) {
     private static final Set<Integer> MEMBER_COUNTS = Set.of(1, 3, 5);
+    private static final String MEMBER_ID_PATTERN = "[A-Za-z0-9._-]+";
 
     /** PEM files; the private key is in PKCS#8 format. */
     public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {}
@@ -35,6 +37,11 @@ public record TransportOptions(
         if (!members.containsKey(nodeId)) {
             throw new IllegalArgumentException(
                     "nodeId " + nodeId + " is not among the members " + new TreeSet<>(members.keySet()));
+        }
+        for (String memberId : members.keySet()) {
+            if (!memberId.matches(MEMBER_ID_PATTERN)) {
+                throw new IllegalArgumentException("member id '" + memberId + "' must match " + MEMBER_ID_PATTERN);
+            }
         }
         if (tls == null && !listenAddress.isLoopback()) {
             throw new IllegalArgumentException(

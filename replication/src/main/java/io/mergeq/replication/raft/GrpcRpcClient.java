@@ -1,0 +1,110 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.grpc.Context;
+import io.mergeq.protocol.raft.RaftRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import io.mergeq.replication.NodeTransport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** SOFAJRaft's outgoing calls, over the node's authenticated channels. An endpoint's host is a member id. */
+final class GrpcRpcClient implements RpcClient {
+    /** Carries this client's dependencies, because SOFAJRaft constructs it through a global factory. */
+    static final class Options extends NodeOptions {
+        private final Map<String, PeerClient> peers = new HashMap<>();
+        private final GateFilter gateFilter;
+
+        Options(NodeTransport transport, GateFilter gateFilter) {
+            this.gateFilter = gateFilter;
+            for (String peerId : transport.getPeerIds()) {
+                peers.put(peerId, new PeerClient(peerId, transport.getPeerChannel(peerId)));
+            }
+        }
+    }
+
+    private volatile @Nullable Options options;
+
+    @Override
+    public boolean init(RpcOptions options) {
+        this.options = (Options) options;
+        return true;
+    }
+
+    @Override
+    public void invokeAsync(
+            Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
+        Options dependencies = Objects.requireNonNull(options);
+        Message refusal = request instanceof RequestVoteRequest vote ? dependencies.gateFilter.findRefusal(vote) : null;
+        if (refusal != null) {
+            callback.executor().execute(() -> callback.complete(refusal, null));
+            return;
+        }
+        PeerClient peer = Objects.requireNonNull(dependencies.peers.get(endpoint.getIp()));
+        RaftRequest envelope = RaftMessages.encodeRequest(endpoint.getIp(), (Message) request);
+        RaftRequest.Type type = envelope.getType();
+        // Heartbeats have no data field. They must not wait behind entries.
+        boolean ordered = request instanceof AppendEntriesRequest append && append.hasData();
+        // In a request handler's context, gRPC would cancel this call when the handled call ends.
+        Context.ROOT.run(() -> {
+            var call = ordered ? peer.sendOrdered(envelope, timeoutMs) : peer.sendUnordered(envelope, timeoutMs);
+            var unused = call.whenCompleteAsync(
+                    (response, error) -> runCallback(callback, type, response, error), callback.executor());
+        });
+    }
+
+    /** Always true. On false, SOFAJRaft would ping the peer synchronously while it holds the node's lock. */
+    @Override
+    public boolean checkConnection(Endpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+        return true;
+    }
+
+    @Override
+    public Object invokeSync(Endpoint endpoint, Object request, InvokeContext context, long timeoutMs) {
+        throw new UnsupportedOperationException("SOFAJRaft calls invokeSync only after checkConnection returns false");
+    }
+
+    @Override
+    public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+        // Replicators retry at every heartbeat interval.
+    }
+
+    @Override
+    public void closeConnection(Endpoint endpoint) {
+        // NodeTransport owns the channels.
+    }
+
+    @Override
+    public void shutdown() {
+        // NodeTransport owns the channels.
+    }
+
+    private static void runCallback(
+            InvokeCallback callback,
+            RaftRequest.Type type,
+            @Nullable RaftResponse response,
+            @Nullable Throwable error) {
+        try {
+            callback.complete(response == null ? null : RaftMessages.decodeResponse(type, response), error);
+        } catch (InvalidProtocolBufferException e) {
+            callback.complete(null, e);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.mergeq.replication.raft;
+
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.mergeq.protocol.raft.RaftRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import io.mergeq.protocol.raft.RaftTransportGrpc;
+import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends Raft requests to one peer, and logs when the peer becomes unreachable or reachable. */
+final class PeerClient {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
+
+    private final String peerId;
+    private final RaftTransportStub stub;
+    private final AtomicBoolean reachable = new AtomicBoolean(true);
+    private @Nullable OrderedCallStream stream;
+
+    PeerClient(String peerId, Channel channel) {
+        this.peerId = peerId;
+        // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
+        stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
+    }
+
+    CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
+        CompletableFuture<RaftResponse> call = new CompletableFuture<>();
+        stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
+                .call(request, new ResponseObserver(call::complete, call::completeExceptionally));
+        return call.whenComplete((response, error) -> logReachability(error));
+    }
+
+    synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
+        if (stream == null || stream.hasFailed()) {
+            stream = new OrderedCallStream(stub);
+        }
+        return stream.sendRequest(request, timeoutMs);
+    }
+
+    /** Returns a one-line description that stays the same while the cause does. */
+    static String describeFailure(Throwable error) {
+        return Status.fromThrowable(error).getCode() == Status.Code.DEADLINE_EXCEEDED
+                ? "timeout"
+                : ExceptionUtils.getRootCauseMessage(error);
+    }
+
+    private void logReachability(@Nullable Throwable error) {
+        if (error == null && reachable.compareAndSet(false, true)) {
+            LOG.info("Peer {} is reachable", peerId);
+        } else if (error != null && reachable.compareAndSet(true, false)) {
+            LOG.warn("Peer {} is unreachable: {}", peerId, describeFailure(error));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package io.mergeq.replication.raft;
+
+/**
+ * A node's answer to a restarted peer.
+ *
+ * @param logPosition includes entries that are not on disk yet, because a leader may already count the restarted peer's
+ *     acknowledgement of them
+ * @param ready whether the node has passed its gate and has heard from a leader within an election timeout
+ */
+record PeerState(long term, LogPosition logPosition, boolean ready) {}

@@ -1,0 +1,118 @@
+package io.mergeq.replication.raft;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.mergeq.protocol.raft.PeerStateRequest;
+import io.mergeq.protocol.raft.PeerStateResponse;
+import io.mergeq.protocol.raft.RaftRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import io.mergeq.protocol.raft.RaftTransportGrpc;
+import io.mergeq.replication.ReplicationException;
+import java.util.function.Supplier;
+
+/** The server side of the Raft transport. */
+final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
+    private final String nodeId;
+    private final RequestDispatcher dispatcher;
+    private final Supplier<PeerState> localState;
+
+    RaftService(String nodeId, RequestDispatcher dispatcher, Supplier<PeerState> localState) {
+        this.nodeId = nodeId;
+        this.dispatcher = dispatcher;
+        this.localState = localState;
+    }
+
+    @Override
+    public void call(RaftRequest request, StreamObserver<RaftResponse> responses) {
+        ignoreCancellation(responses);
+        if (checkRecipient(request.getRecipientId(), responses)) {
+            dispatcher.dispatchRequest(request, response -> {
+                responses.onNext(response);
+                responses.onCompleted();
+            });
+        }
+    }
+
+    @Override
+    public StreamObserver<RaftRequest> callInOrder(StreamObserver<RaftResponse> responses) {
+        ignoreCancellation(responses);
+        return new OrderedRequestObserver(responses);
+    }
+
+    @Override
+    public void getPeerState(PeerStateRequest request, StreamObserver<PeerStateResponse> responses) {
+        ignoreCancellation(responses);
+        if (!checkRecipient(request.getRecipientId(), responses)) {
+            return;
+        }
+        try {
+            PeerState state = localState.get();
+            responses.onNext(PeerStateResponse.newBuilder()
+                    .setTerm(state.term())
+                    .setLastLogTerm(state.logPosition().term())
+                    .setLastLogIndex(state.logPosition().index())
+                    .setReady(state.ready())
+                    .build());
+            responses.onCompleted();
+        } catch (ReplicationException e) {
+            responses.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
+        }
+    }
+
+    /** Returns whether the request is for this node, and ends the call if it is not. */
+    private boolean checkRecipient(String recipientId, StreamObserver<?> responses) {
+        if (recipientId.equals(nodeId)) {
+            return true;
+        }
+        responses.onError(Status.FAILED_PRECONDITION
+                .withDescription("the address of node " + recipientId + " belongs to node " + nodeId)
+                .asException());
+        return false;
+    }
+
+    /** Without a cancellation handler, gRPC throws when a response is sent to a caller that has timed out. */
+    private static void ignoreCancellation(StreamObserver<?> responses) {
+        ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
+    }
+
+    private final class OrderedRequestObserver implements StreamObserver<RaftRequest> {
+        private final StreamObserver<RaftResponse> responses;
+        private boolean open = true;
+
+        OrderedRequestObserver(StreamObserver<RaftResponse> responses) {
+            this.responses = responses;
+        }
+
+        @Override
+        public void onNext(RaftRequest request) {
+            if (acceptRequest(request)) {
+                dispatcher.dispatchRequest(request, this::sendResponse);
+            }
+        }
+
+        @Override
+        public synchronized void onError(Throwable cause) {
+            open = false;
+        }
+
+        @Override
+        public synchronized void onCompleted() {
+            if (open) {
+                open = false;
+                responses.onCompleted();
+            }
+        }
+
+        private synchronized boolean acceptRequest(RaftRequest request) {
+            open = open && checkRecipient(request.getRecipientId(), responses);
+            return open;
+        }
+
+        private synchronized void sendResponse(RaftResponse response) {
+            if (open) {
+                responses.onNext(response);
+            }
+        }
+    }
+}

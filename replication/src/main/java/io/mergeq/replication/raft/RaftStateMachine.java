@@ -1,0 +1,173 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.ByteString;
+import io.mergeq.replication.CapturedSnapshot;
+import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.LogStateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adapts a {@link LogStateMachine} to SOFAJRaft, which makes every callback on one thread. */
+final class RaftStateMachine<C> extends StateMachineAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftStateMachine.class);
+    private static final int MAX_BATCH_ENTRIES = 1024;
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private final LogStateMachine<C> delegate;
+    private final Executor snapshotExecutor;
+    private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
+    private final AtomicLong entriesSinceSnapshot = new AtomicLong();
+    private boolean leading;
+
+    RaftStateMachine(LogStateMachine<C> delegate, Executor snapshotExecutor) {
+        this.delegate = delegate;
+        this.snapshotExecutor = snapshotExecutor;
+    }
+
+    long getEntriesSinceSnapshot() {
+        return entriesSinceSnapshot.get();
+    }
+
+    @Nullable
+    Throwable getFatalError() {
+        return fatalError.get();
+    }
+
+    @Override
+    public void onApply(Iterator iterator) {
+        while (iterator.hasNext()) {
+            applyBatch(iterator);
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        leading = true;
+        runCallback(() -> delegate.onLeaderStart(term));
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        // SOFAJRaft also reports the end of a term in which the leader committed nothing, and so never started.
+        if (leading) {
+            leading = false;
+            runCallback(delegate::onLeaderStop);
+        }
+    }
+
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        entriesSinceSnapshot.set(0);
+        SnapshotDirectory snapshot = new SnapshotDirectory(Path.of(writer.getPath()), writer.getCurrentMeta());
+        try {
+            CapturedSnapshot state = delegate.captureSnapshot();
+            snapshotExecutor.execute(() -> writeSnapshot(state, snapshot, writer, done));
+        } catch (RuntimeException e) {
+            abandonSnapshot(snapshot, done, e);
+        }
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        entriesSinceSnapshot.set(0);
+        SnapshotDirectory snapshot = new SnapshotDirectory(Path.of(reader.getPath()), reader.load());
+        return runCallback(() -> {
+            snapshot.verifyManifest();
+            snapshot.syncFiles();
+            delegate.loadSnapshot(snapshot.getStateDirectory());
+        });
+    }
+
+    @Override
+    public void onError(RaftException error) {
+        reportFatalError(
+                new IOException("Raft has stopped: " + error.getStatus().getErrorMsg(), error));
+    }
+
+    private void applyBatch(Iterator iterator) {
+        List<CommittedEntry<C>> entries = new ArrayList<>();
+        List<Runnable> completions = new ArrayList<>();
+        long byteCount = 0;
+        while (iterator.hasNext() && entries.size() < MAX_BATCH_ENTRIES && byteCount < MAX_BATCH_BYTES) {
+            @SuppressWarnings("unchecked") // RaftLog<C> submits no other closure.
+            Proposal<C> proposal = (Proposal<C>) iterator.done();
+            long index = iterator.getIndex();
+            ByteString data = iterator.getData() == null
+                    ? ByteString.empty()
+                    : ByteString.copyFrom(iterator.getData().slice());
+            entries.add(new CommittedEntry<>(
+                    index, iterator.getTerm(), data, proposal == null ? null : proposal.context()));
+            if (proposal != null) {
+                completions.add(() -> proposal.result().complete(index));
+            }
+            byteCount += data.size();
+            iterator.next();
+        }
+        if (runCallback(() -> delegate.applyEntries(entries))) {
+            entriesSinceSnapshot.addAndGet(entries.size());
+            completions.forEach(Runnable::run);
+        } else {
+            // The count includes the iterator's current entry, if it has one.
+            int rollbackCount = entries.size() + (iterator.hasNext() ? 1 : 0);
+            iterator.setErrorAndRollback(rollbackCount, new Status(RaftError.ESTATEMACHINE, "applyEntries failed"));
+        }
+    }
+
+    private static void writeSnapshot(
+            CapturedSnapshot state, SnapshotDirectory snapshot, SnapshotWriter writer, Closure done) {
+        try {
+            state.writeTo(Files.createDirectory(snapshot.getStateDirectory()));
+            snapshot.writeManifest().forEach(writer::addFile);
+            done.run(Status.OK());
+        } catch (IOException | RuntimeException e) {
+            abandonSnapshot(snapshot, done, e);
+        }
+    }
+
+    /** The log still holds every entry, so the node continues. The code EIO would stop it. */
+    private static void abandonSnapshot(SnapshotDirectory snapshot, Closure done, Exception cause) {
+        LOG.warn("Cannot save a snapshot in {}", snapshot.root(), cause);
+        done.run(new Status(RaftError.EINTERNAL, "cannot save the snapshot"));
+    }
+
+    /** Returns whether {@code callback} succeeded. After a fatal error, no callback runs. */
+    private boolean runCallback(Callback callback) {
+        if (fatalError.get() != null) {
+            return false;
+        }
+        try {
+            callback.run();
+            return true;
+        } catch (IOException | RuntimeException | Error e) {
+            reportFatalError(e);
+            return false;
+        }
+    }
+
+    private void reportFatalError(Throwable cause) {
+        if (fatalError.compareAndSet(null, cause)) {
+            delegate.onFatalError(cause);
+        }
+    }
+
+    private interface Callback {
+        void run() throws IOException;
+    }
+}

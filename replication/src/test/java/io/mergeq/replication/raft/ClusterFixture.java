@@ -1,0 +1,46 @@
+package io.mergeq.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.replication.ReplicationException;
+import io.mergeq.replication.ReplicationException.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a directory, and stops the test's cluster. */
+abstract class ClusterFixture {
+    @TempDir
+    Path directory;
+
+    TestCluster cluster;
+
+    /** Starts a cluster and returns its leader. */
+    TestNode startCluster(int nodeCount, int snapshotEntryCount) throws IOException {
+        cluster = new TestCluster(directory, nodeCount, snapshotEntryCount);
+        return cluster.waitForLeader();
+    }
+
+    TestNode startCluster(int nodeCount) throws IOException {
+        return startCluster(nodeCount, TestCluster.NO_SNAPSHOTS);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    static void assertFails(CompletableFuture<?> future, Reason... expectedReasons) {
+        assertThat(future.handle((result, error) -> error)
+                        .orTimeout(60, TimeUnit.SECONDS)
+                        .join())
+                .isInstanceOfSatisfying(
+                        ReplicationException.class,
+                        error -> assertThat(expectedReasons).contains(error.getReason()));
+    }
+}

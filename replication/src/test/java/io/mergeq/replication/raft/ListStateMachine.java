@@ -1,0 +1,70 @@
+package io.mergeq.replication.raft;
+
+import io.mergeq.replication.CapturedSnapshot;
+import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.LogStateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A state machine whose state is the list of applied values. */
+final class ListStateMachine implements LogStateMachine<String> {
+    static final String FAILING_VALUE = "throw in applyEntries";
+
+    private final List<String> values = new ArrayList<>();
+    final List<String> contexts = Collections.synchronizedList(new ArrayList<>());
+    final AtomicInteger loadedSnapshotCount = new AtomicInteger();
+    volatile long leaderTerm;
+    volatile Throwable fatalError;
+
+    synchronized List<String> getValues() {
+        return List.copyOf(values);
+    }
+
+    @Override
+    public synchronized void applyEntries(List<CommittedEntry<String>> entries) {
+        for (CommittedEntry<String> entry : entries) {
+            String value = entry.data().toStringUtf8();
+            if (value.equals(FAILING_VALUE)) {
+                throw new IllegalStateException(value);
+            }
+            values.add(value);
+            if (entry.context() != null) {
+                contexts.add(entry.context());
+            }
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        leaderTerm = term;
+    }
+
+    @Override
+    public void onLeaderStop() {
+        leaderTerm = 0;
+    }
+
+    @Override
+    public synchronized CapturedSnapshot captureSnapshot() {
+        List<String> capturedValues = getValues();
+        return directory ->
+                Files.write(Files.createDirectory(directory.resolve("nested")).resolve("values"), capturedValues);
+    }
+
+    @Override
+    public synchronized void loadSnapshot(Path directory) throws IOException {
+        values.clear();
+        values.addAll(Files.readAllLines(directory.resolve("nested/values")));
+        loadedSnapshotCount.incrementAndGet();
+    }
+
+    @Override
+    public void onFatalError(Throwable cause) {
+        fatalError = cause;
+    }
+}

@@ -1,0 +1,123 @@
+package io.mergeq.replication.raft;
+
+import static io.mergeq.replication.raft.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.replication.ReplicatedLog;
+import io.mergeq.replication.ReplicationException.Reason;
+import io.mergeq.replication.ReplicationStatus.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+
+class RestartTest extends ClusterFixture {
+    /** Long enough for several elections, if the gate allowed them. */
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
+
+    private String holderId;
+    private String rolledBackId;
+    private String laggingId;
+
+    @Test
+    void rolledBackNodeWaitsForTheOnlyHolderOfCommittedEntries() throws IOException {
+        commitThenRollBackFollower();
+        cluster.stopNode(holderId);
+        TestNode rolledBack = cluster.startNode(rolledBackId);
+        cluster.startNode(laggingId);
+
+        waitUntil(() -> rolledBack.log().getStatus().awaitedPeerIds().equals(List.of(holderId)));
+        assertStaleMajorityServesNothing();
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void staleMajorityElectsNoLeaderAfterLearningTheBound() throws IOException {
+        commitThenRollBackFollower();
+        for (String nodeId : List.of(rolledBackId, laggingId)) {
+            cluster.setCallsPaused(holderId, nodeId, true);
+            cluster.startNode(nodeId);
+        }
+        waitUntil(() -> cluster.nodeIds.stream()
+                .allMatch(nodeId -> cluster.getNode(nodeId)
+                        .log()
+                        .getStatus()
+                        .awaitedPeerIds()
+                        .isEmpty()));
+
+        assertStaleMajorityServesNothing();
+        cluster.setIsolated(holderId, false);
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void emptyNodeCatchesUpFromSnapshotAndThenVotes() throws IOException {
+        String leaderId = startCluster(3, 50).id();
+        String followerId = cluster.listOtherIds(leaderId).get(0);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.stopNode(followerId);
+        cluster.eraseDisk(followerId);
+        cluster.startAllNodes();
+        assertThat(cluster.getNode(followerId).state().loadedSnapshotCount).hasPositiveValue();
+
+        cluster.stopNode(cluster.waitForLeader().id());
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void restartsAfterSnapshotReplacedConflictingEntries() throws IOException {
+        TestNode oldLeader = startCluster(3, 20);
+        cluster.setIsolated(oldLeader.id(), true);
+        IntStream.range(0, 200)
+                .mapToObj(index -> oldLeader.proposeValue("uncommitted"))
+                .toList()
+                .forEach(result -> assertFails(result, Reason.OUTCOME_UNKNOWN, Reason.NOT_LEADER));
+        cluster.stopNode(oldLeader.id());
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.setIsolated(oldLeader.id(), false);
+        cluster.startAllNodes();
+
+        cluster.stopAllNodes();
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    /** Leaves the holder as the only running node, and the only one with the last 100 acknowledged values. */
+    private void commitThenRollBackFollower() throws IOException {
+        holderId = startCluster(3).id();
+        rolledBackId = cluster.listOtherIds(holderId).get(0);
+        laggingId = cluster.listOtherIds(holderId).get(1);
+        cluster.commitValues(100);
+        cluster.stopNode(rolledBackId);
+        Path backup = directory.resolve("backup");
+        FileUtils.copyDirectory(cluster.getDirectory(rolledBackId).toFile(), backup.toFile());
+        cluster.startAllNodes();
+
+        cluster.stopNode(laggingId);
+        cluster.commitValues(100);
+        cluster.stopNode(rolledBackId);
+        cluster.eraseDisk(rolledBackId);
+        Files.move(backup, cluster.getDirectory(rolledBackId));
+    }
+
+    private void assertStaleMajorityServesNothing() {
+        await().during(OBSERVATION_PERIOD)
+                .atMost(OBSERVATION_PERIOD.multipliedBy(5))
+                .untilAsserted(() -> {
+                    for (String nodeId : List.of(rolledBackId, laggingId)) {
+                        ReplicatedLog<String> log = cluster.getNode(nodeId).log();
+                        assertThat(log.getStatus().role()).isEqualTo(Role.FOLLOWER);
+                        assertThat(log.getStatus().ready()).isFalse();
+                        assertFails(log.awaitReadBarrier(), Reason.UNAVAILABLE);
+                    }
+                });
+    }
+}

@@ -1,0 +1,215 @@
+package io.mergeq.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.protocol.transport.RpcAddress;
+import io.mergeq.replication.RaftLogOptions;
+import io.mergeq.replication.TransportOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** In-process nodes with real storage, connected by one {@link TcpProxy} per ordered pair. */
+final class TestCluster implements AutoCloseable {
+    static final String PEER_TOKEN = "peer-token";
+    static final String WORKER_TOKEN = "worker-token";
+    static final int NO_SNAPSHOTS = Integer.MAX_VALUE;
+
+    final String clusterId = UUID.randomUUID().toString();
+    final List<String> nodeIds;
+    private final Path directory;
+    private final int snapshotEntryCount;
+    private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Integer> ports = new ConcurrentHashMap<>();
+    private final Map<List<String>, TcpProxy> proxies = new HashMap<>();
+    private final List<String> acknowledgedValues = new ArrayList<>();
+    private int nextValue;
+
+    /** Starts every node and waits until all are ready. */
+    TestCluster(Path directory, int nodeCount, int snapshotEntryCount) throws IOException {
+        this.directory = directory;
+        this.snapshotEntryCount = snapshotEntryCount;
+        nodeIds =
+                IntStream.range(0, nodeCount).mapToObj(index -> "node-" + index).toList();
+        for (String sourceId : nodeIds) {
+            for (String targetId : nodeIds) {
+                proxies.put(List.of(sourceId, targetId), new TcpProxy(() -> ports.get(targetId)));
+            }
+        }
+        startAllNodes();
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(Duration.ofSeconds(60))
+                .pollInterval(Duration.ofMillis(5))
+                .until(condition);
+    }
+
+    static boolean succeeds(CompletableFuture<?> future) {
+        return future.handle((result, error) -> error == null)
+                .orTimeout(60, TimeUnit.SECONDS)
+                .join();
+    }
+
+    static RpcAddress createAddress(int port) {
+        return new RpcAddress("127.0.0.1", port);
+    }
+
+    void startAllNodes() throws IOException {
+        for (String nodeId : nodeIds) {
+            if (!nodes.containsKey(nodeId)) {
+                startNode(nodeId);
+            }
+        }
+        waitUntil(() ->
+                nodes.values().stream().allMatch(node -> node.log().getStatus().ready()));
+    }
+
+    TestNode startNode(String nodeId) throws IOException {
+        Map<String, RpcAddress> members = new HashMap<>();
+        nodeIds.forEach(targetId -> members.put(
+                targetId, createAddress(proxies.get(List.of(nodeId, targetId)).getPort())));
+        RaftLogOptions defaults = RaftLogOptions.createDefault(getDirectory(nodeId));
+        TestNode node = TestNode.start(
+                new TransportOptions(
+                        clusterId, nodeId, createAddress(0), members, PEER_TOKEN, WORKER_TOKEN::equals, null),
+                new RaftLogOptions(
+                        defaults.directory(),
+                        defaults.electionTimeout(),
+                        defaults.snapshotInterval(),
+                        snapshotEntryCount));
+        nodes.put(nodeId, node);
+        ports.put(nodeId, node.transport().getListenPort());
+        return node;
+    }
+
+    void stopNode(String nodeId) {
+        ports.remove(nodeId);
+        nodes.remove(nodeId).close();
+    }
+
+    void stopAllNodes() {
+        nodes.keySet().forEach(this::stopNode);
+    }
+
+    TestNode getNode(String nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    Path getDirectory(String nodeId) {
+        return directory.resolve(nodeId);
+    }
+
+    void eraseDisk(String nodeId) throws IOException {
+        FileUtils.deleteDirectory(getDirectory(nodeId).toFile());
+    }
+
+    /** Returns the log index of the node's latest complete snapshot, or 0. */
+    long getSnapshotIndex(String nodeId) throws IOException {
+        try (Stream<Path> paths = Files.list(getDirectory(nodeId).resolve("snapshots"))) {
+            return paths.map(path -> path.getFileName().toString().replaceAll("\\D", ""))
+                    .filter(digits -> !digits.isEmpty())
+                    .mapToLong(Long::parseLong)
+                    .max()
+                    .orElse(0);
+        }
+    }
+
+    /** Stalls or resumes all traffic to and from {@code nodeId}. */
+    void setIsolated(String nodeId, boolean isolated) {
+        proxies.forEach((link, proxy) -> {
+            if (link.contains(nodeId)) {
+                proxy.setPaused(isolated);
+            }
+        });
+    }
+
+    /** Stalls or resumes only the calls that {@code sourceId} makes to {@code targetId}. */
+    void setCallsPaused(String sourceId, String targetId, boolean paused) {
+        proxies.get(List.of(sourceId, targetId)).setPaused(paused);
+    }
+
+    void resetConnections() {
+        proxies.values().forEach(TcpProxy::resetConnections);
+    }
+
+    TestNode waitForLeader() {
+        AtomicReference<TestNode> leader = new AtomicReference<>();
+        waitUntil(() -> {
+            nodes.values().stream()
+                    .filter(node -> succeeds(node.log().confirmLeadership(node.state().leaderTerm)))
+                    .forEach(leader::set);
+            return leader.get() != null;
+        });
+        return leader.get();
+    }
+
+    List<String> listOtherIds(String nodeId) {
+        return nodeIds.stream().filter(otherId -> !otherId.equals(nodeId)).toList();
+    }
+
+    /** Proposes unique values until {@code count} more are acknowledged. */
+    void commitValues(int count) {
+        int expectedCount = acknowledgedValues.size() + count;
+        waitUntil(() -> {
+            proposeValues(expectedCount - acknowledgedValues.size(), () -> {});
+            return acknowledgedValues.size() == expectedCount;
+        });
+    }
+
+    /** Proposes {@code count} unique values, runs {@code fault} while they are in flight, and records the acknowledged ones. */
+    void proposeValues(int count, Runnable fault) {
+        TestNode leader = waitForLeader();
+        List<String> values =
+                Stream.generate(() -> "value-" + nextValue++).limit(count).toList();
+        List<CompletableFuture<Long>> results =
+                values.stream().map(leader::proposeValue).toList();
+        fault.run();
+        IntStream.range(0, count)
+                .filter(index -> succeeds(results.get(index)))
+                .forEach(index -> acknowledgedValues.add(values.get(index)));
+    }
+
+    /** Commits values until every running node has saved another snapshot. */
+    void commitUntilSnapshot() {
+        long startIndex = waitForLeader().log().getStatus().lastLogIndex();
+        commitValues(snapshotEntryCount);
+        nodes.keySet().forEach(nodeId -> waitUntil(() -> getSnapshotIndex(nodeId) > startIndex));
+    }
+
+    /** Asserts that the running nodes hold the same values, with each acknowledged value once and in order. */
+    void assertConsistent() {
+        commitValues(1);
+        List<String> expected = waitForLeader().readValues();
+        assertThat(expected.stream()
+                        .filter(Set.copyOf(acknowledgedValues)::contains)
+                        .toList())
+                .isEqualTo(acknowledgedValues);
+        nodes.values()
+                .forEach(node -> assertThat(node.readValues()).as(node.id()).isEqualTo(expected));
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopAllNodes();
+        for (TcpProxy proxy : proxies.values()) {
+            proxy.close();
+        }
+    }
+}
