@@ -31,6 +31,10 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     public ExecutionStatus configure(LoggerContext loggers) {
         loggers.getLogger(Logger.ROOT_LOGGER_NAME)
                 .setLevel(Level.toLevel(System.getenv("MERGEQ_LIBRARY_LOG_LEVEL"), Level.WARN));
+        // These warn on every failed heartbeat and cancelled call; the replication module logs each cause once.
+        Level transportLevel = Level.toLevel(System.getenv("MERGEQ_LIBRARY_LOG_LEVEL"), Level.ERROR);
+        loggers.getLogger("com.alipay.sofa.jraft").setLevel(transportLevel);
+        loggers.getLogger("io.grpc.netty").setLevel(transportLevel);
         loggers.getLogger("io.mergeq").setLevel(Level.toLevel(System.getenv("MERGEQ_LOG_LEVEL"), Level.INFO));
         ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
         appender.setTarget("System.err");
