@@ -5,9 +5,9 @@ import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.LogStateMachine;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,10 +40,10 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
-    public void saveSnapshot(Path directory) throws IOException {
+    public CapturedSnapshot captureSnapshot() {
         CompletableFuture<PreparedSnapshot> snapshot = new CompletableFuture<>();
         loop.executeAndWait(() -> snapshot.complete(store.prepareSnapshot()));
-        snapshot.join().writeTo(directory);
+        return snapshot.join()::writeTo;
     }
 
     @Override
