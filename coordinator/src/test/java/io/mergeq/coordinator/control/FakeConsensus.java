@@ -1,0 +1,134 @@
+package io.mergeq.coordinator.control;
+
+import com.google.protobuf.ByteString;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.ReplicatedLog;
+import io.mergeq.replication.ReplicationException;
+import io.mergeq.replication.ReplicationStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** An in-memory log shared by several replicas, whose leader and partitions a test sets. */
+final class FakeConsensus {
+    private static final long LATENCY_MS = 2;
+
+    private record StoredEntry(String proposerId, CommittedEntry<Proposal> entry) {}
+
+    private final EventLoop loop;
+    private final List<StoredEntry> entries = new ArrayList<>();
+    private final Map<String, NodeLog> nodes = new LinkedHashMap<>();
+    private final Set<String> isolatedNodeIds = new HashSet<>();
+    private String leaderId;
+    private long term;
+
+    FakeConsensus(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    ReplicatedLog<Proposal> addNode(String nodeId, QueueReplica replica) {
+        nodes.put(nodeId, new NodeLog(nodeId, replica));
+        return nodes.get(nodeId);
+    }
+
+    /** Starts a term. An isolated former leader is not notified. */
+    void electLeader(String nodeId) {
+        if (leaderId != null && !isolatedNodeIds.contains(leaderId)) {
+            nodes.get(leaderId).replica.setLeaderTerm(null);
+        }
+        leaderId = nodeId;
+        nodes.get(nodeId).replica.setLeaderTerm(++term);
+    }
+
+    void isolateNode(String nodeId) {
+        isolatedNodeIds.add(nodeId);
+    }
+
+    void healPartitions() {
+        isolatedNodeIds.stream()
+                .filter(id -> !id.equals(leaderId))
+                .forEach(id -> nodes.get(id).replica.setLeaderTerm(null));
+        isolatedNodeIds.clear();
+        nodes.values().forEach(NodeLog::applyCommittedEntries);
+    }
+
+    int getEntryCount() {
+        return entries.size();
+    }
+
+    private final class NodeLog implements ReplicatedLog<Proposal> {
+        private final String nodeId;
+        private final QueueReplica replica;
+        private int appliedCount;
+
+        NodeLog(String nodeId, QueueReplica replica) {
+            this.nodeId = nodeId;
+            this.replica = replica;
+        }
+
+        @Override
+        public CompletableFuture<Long> propose(long expectedTerm, byte[] data, Proposal context) {
+            return confirmLeadership(expectedTerm).thenApply(unused -> {
+                long index = entries.size();
+                entries.add(
+                        new StoredEntry(nodeId, new CommittedEntry<>(index, term, ByteString.copyFrom(data), context)));
+                nodes.values().forEach(NodeLog::applyCommittedEntries);
+                return index;
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitReadBarrier() {
+            return contactQuorum(() -> true);
+        }
+
+        @Override
+        public CompletableFuture<Void> confirmLeadership(long expectedTerm) {
+            return contactQuorum(() -> expectedTerm == term);
+        }
+
+        @Override
+        public Optional<String> findLeaderId() {
+            return Optional.ofNullable(isolatedNodeIds.contains(nodeId) ? null : leaderId);
+        }
+
+        @Override
+        public ReplicationStatus getStatus() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
+
+        private CompletableFuture<Void> contactQuorum(BooleanSupplier isAccepted) {
+            CompletableFuture<Void> result = new CompletableFuture<>();
+            loop.scheduleTask(LATENCY_MS, () -> {
+                if (!isolatedNodeIds.contains(nodeId)
+                        && !isolatedNodeIds.contains(leaderId)
+                        && isAccepted.getAsBoolean()) {
+                    result.complete(null);
+                } else {
+                    result.completeExceptionally(
+                            new ReplicationException(ReplicationException.Reason.UNAVAILABLE, "no quorum"));
+                }
+            });
+            return result;
+        }
+
+        private void applyCommittedEntries() {
+            while (!isolatedNodeIds.contains(nodeId) && appliedCount < entries.size()) {
+                StoredEntry stored = entries.get(appliedCount++);
+                CommittedEntry<Proposal> entry = stored.entry();
+                Proposal context = stored.proposerId().equals(nodeId) ? entry.context() : null;
+                replica.applyEntries(List.of(new CommittedEntry<>(entry.index(), entry.term(), entry.data(), context)));
+            }
+        }
+    }
+}

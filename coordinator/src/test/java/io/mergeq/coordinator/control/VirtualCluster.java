@@ -1,0 +1,106 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.core.Submission;
+import io.mergeq.planner.Policy;
+import io.mergeq.protocol.loop.VirtualEventLoop;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Three production controllers in virtual time. Node "a" leads first, and node "c" is never isolated. */
+final class VirtualCluster {
+    static final List<String> NODE_IDS = List.of("a", "b", "c");
+    static final int BUDGET = 6;
+
+    final VirtualEventLoop loop = new VirtualEventLoop();
+    final FakeConsensus consensus = new FakeConsensus(loop);
+    final Map<String, Controller> controllers = new HashMap<>();
+    final Set<BuildId> startedBuilds = new HashSet<>();
+    final Random random;
+    private final Map<String, QueueStore> stores = new HashMap<>();
+
+    /** Creates a cluster with a lease of 60 s, in which each node's wall clock is one hour behind the previous node's. */
+    VirtualCluster(long seed) {
+        random = new Random(seed);
+        for (String nodeId : NODE_IDS) {
+            Instant wallTime = Instant.parse("2030-01-01T00:00:00Z").minus(Duration.ofHours(stores.size()));
+            stores.put(nodeId, QueueStore.createInMemory());
+            QueueReplica replica = new QueueReplica(
+                    loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
+            ControlSettings settings = new ControlSettings(nodeId, BUDGET, Policy.SINGLE_PATH, 60_000, 5_000, 10_000);
+            Controller controller = new Controller(
+                    settings,
+                    loop,
+                    consensus.addNode(nodeId, replica),
+                    replica,
+                    peerId -> controllers.get(peerId).getPeerService());
+            controllers.put(nodeId, controller);
+            controller.start();
+        }
+        consensus.electLeader("a");
+        loop.advanceTime(10);
+    }
+
+    VirtualWorker addWorker(String name, int slotCount) {
+        return new VirtualWorker(this, name, slotCount);
+    }
+
+    QueueService getService(String nodeId) {
+        return controllers.get(nodeId).getQueueService();
+    }
+
+    static Command createSubmission(String id, String target, double durationS) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(target), 1, null);
+        return new Command.SubmitChange(
+                new Submission(spec, SimulationSpec.of(durationS, 0, List.of()).toPayload(), "author", target));
+    }
+
+    void submitChange(String id, String target, double durationS) {
+        CompletableFuture<Optional<Rejection>> result =
+                getService("c").executeCommand(createSubmission(id, target, durationS));
+        loop.advanceTime(100);
+        assertThat(result).isCompletedWithValue(Optional.empty());
+    }
+
+    SlotLedger getLedger() {
+        return stores.get("c").getView().getLedger();
+    }
+
+    long getLandedCount() {
+        return stores.get("c").getView().getFinalCount(FinalState.LANDED);
+    }
+
+    int getPendingCount() {
+        return stores.get("c").getView().getPendingChanges().size();
+    }
+
+    List<BuildRecord> getFinalBuilds(String changeId) {
+        return stores.get("c")
+                .getHistory()
+                .findChange(new ChangeId(changeId))
+                .outcome()
+                .builds();
+    }
+}

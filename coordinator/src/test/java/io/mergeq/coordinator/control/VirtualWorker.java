@@ -1,0 +1,111 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.CoordinatorMessageCodec;
+import io.mergeq.protocol.session.WorkerMessage;
+import io.mergeq.protocol.session.WorkerMessageCodec;
+import io.mergeq.worker.ActivityRecorder;
+import io.mergeq.worker.CoordinatorTransport;
+import io.mergeq.worker.SimulatedExecutor;
+import io.mergeq.worker.Worker;
+import io.mergeq.worker.WorkerEnvironment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A production worker on an unreliable link, which checks each build that it starts against the cluster. */
+final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
+    final Worker worker;
+    final Set<BuildId> runningBuilds = new HashSet<>();
+    final List<WorkerMessage> sentMessages = new ArrayList<>();
+    List<String> reachableNodeIds = VirtualCluster.NODE_IDS;
+    double lossProbability;
+    double duplicateProbability;
+    long maxDelayMs;
+
+    private final VirtualCluster cluster;
+    private int sessionCount;
+
+    VirtualWorker(VirtualCluster cluster, String name, int slotCount) {
+        this.cluster = cluster;
+        worker = new Worker(
+                name,
+                slotCount,
+                new WorkerEnvironment(
+                        cluster.loop,
+                        cluster.random,
+                        this,
+                        new SimulatedExecutor(cluster.loop),
+                        this,
+                        () -> new SessionId(name + "/" + ++sessionCount)));
+        cluster.loop.execute(() -> worker.start(List.of()));
+    }
+
+    @Override
+    public int getCoordinatorCount() {
+        return VirtualCluster.NODE_IDS.size();
+    }
+
+    @Override
+    public Connection openConnection(int coordinatorIndex, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
+        WorkerGateway gateway = cluster.controllers
+                .get(reachableNodeIds.get(coordinatorIndex % reachableNodeIds.size()))
+                .getWorkerGateway();
+        WorkerStream stream = message -> transmitMessage(() -> onMessage.accept(
+                CoordinatorMessageCodec.decodeMessage(CoordinatorMessageCodec.encodeMessage(message))));
+        return new Connection() {
+            @Override
+            public void sendMessage(WorkerMessage message) {
+                sentMessages.add(message);
+                transmitMessage(() -> gateway.receiveMessage(
+                        stream, WorkerMessageCodec.decodeMessage(WorkerMessageCodec.encodeMessage(message))));
+            }
+
+            @Override
+            public void close() {
+                transmitMessage(() -> gateway.removeStream(stream));
+            }
+        };
+    }
+
+    @Override
+    public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
+        assertThat(cluster.startedBuilds.add(request.id()))
+                .as("first start of %s", request.id())
+                .isTrue();
+        assertThat(cluster.getLedger().findChargedBuild(request.id()))
+                .as("slot of %s at its start", request.id())
+                .isNotNull();
+        runningBuilds.add(request.id());
+    }
+
+    @Override
+    public void recordBuildStop(SessionId session, BuildId build, BuildReport report) {
+        assertThat(cluster.getLedger().findChargedBuild(build))
+                .as("slot of %s at its stop", build)
+                .isNotNull();
+        runningBuilds.remove(build);
+    }
+
+    @Override
+    public void recordLeaseExtension(SessionId session, long remainingLeaseMs) {}
+
+    @Override
+    public void recordSessionEnd(SessionId session, String reason) {}
+
+    private void transmitMessage(Runnable delivery) {
+        do {
+            if (cluster.random.nextDouble() >= lossProbability) {
+                cluster.loop.scheduleTask(1 + (long) (maxDelayMs * Math.pow(cluster.random.nextDouble(), 8)), delivery);
+            }
+        } while (cluster.random.nextDouble() < duplicateProbability);
+    }
+}

@@ -1,0 +1,50 @@
+package io.mergeq.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.SessionId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void rotationKeepsOnlyTheNewestFiles() throws IOException {
+        try (RotatingFile file = new RotatingFile(directory.resolve("log"), 4, 2)) {
+            for (int index = 0; index < 9; index++) {
+                file.appendLine(Integer.toString(index));
+            }
+        }
+
+        assertThat(directory.resolve("log")).hasContent("8");
+        assertThat(directory.resolve("log.1")).hasContent("6\n7");
+        assertThat(directory.resolve("log.2")).hasContent("4\n5");
+        assertThat(directory.resolve("log.3")).doesNotExist();
+    }
+
+    @Test
+    void incompleteLastLineIsRemovedBeforeAppending() throws IOException {
+        Path path = Files.writeString(directory.resolve("log"), "first\nincompl");
+        try (RotatingFile file = new RotatingFile(path, 100, 1)) {
+            file.appendLine("second");
+        }
+
+        assertThat(path).hasContent("first\nsecond");
+    }
+
+    @Test
+    void previousSessionIsFoundOnlyByTheSameWorkerInTheSameDirectory() throws IOException {
+        SessionId session = new SessionFile(directory, "w1").createSessionId();
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        Files.copy(directory.resolve("session"), copy.resolve("session"));
+
+        assertThat(new SessionFile(directory, "w1").findPreviousSession()).contains(session);
+        assertThat(new SessionFile(directory, "w2").findPreviousSession()).isEmpty();
+        assertThat(new SessionFile(copy, "w1").findPreviousSession()).isEmpty();
+    }
+}

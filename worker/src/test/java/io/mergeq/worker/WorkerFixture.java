@@ -1,0 +1,81 @@
+package io.mergeq.worker;
+
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Payload;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.VirtualEventLoop;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.WorkerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A worker in virtual time, for which the test acts as the coordinators. */
+final class WorkerFixture implements CoordinatorTransport {
+    static final long LEASE_MS = 60_000;
+
+    final VirtualEventLoop loop = new VirtualEventLoop();
+    final List<WorkerMessage> messages = new ArrayList<>();
+    final List<Integer> connectedIndexes = new ArrayList<>();
+    private Consumer<CoordinatorMessage> receiver;
+    private int sessionCount;
+
+    WorkerFixture(ActivityRecorder recorder) {
+        new Worker(
+                        "worker",
+                        4,
+                        new WorkerEnvironment(
+                                loop,
+                                new Random(1),
+                                this,
+                                new SimulatedExecutor(loop),
+                                recorder,
+                                () -> new SessionId("s" + ++sessionCount)))
+                .start(List.of());
+    }
+
+    @Override
+    public int getCoordinatorCount() {
+        return 3;
+    }
+
+    @Override
+    public Connection openConnection(int coordinatorIndex, Consumer<CoordinatorMessage> onMessage, Runnable onClosed) {
+        connectedIndexes.add(coordinatorIndex);
+        receiver = onMessage;
+        return new Connection() {
+            @Override
+            public void sendMessage(WorkerMessage message) {
+                messages.add(message);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    void deliverMessage(CoordinatorMessage message) {
+        receiver.accept(message);
+    }
+
+    <T> List<T> getMessages(Class<T> type) {
+        return messages.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    static BuildRequest createRequest(BuildId id, double durationS) {
+        Payload payload = SimulationSpec.of(durationS, 0, List.of()).toPayload();
+        return new BuildRequest(
+                id,
+                BuildKind.SPECULATIVE,
+                0,
+                List.of("t1"),
+                List.of(new BuildRequest.TreeChange(new ChangeId("c1"), payload)),
+                Set.of());
+    }
+}

@@ -1,0 +1,177 @@
+package io.mergeq.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.SessionId;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.WorkerMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WorkerTest {
+    private static final SessionId SESSION = new SessionId("s1");
+    private static final BuildId BUILD = new BuildId(7);
+
+    @TempDir
+    Path dataDirectory;
+
+    private ActivityLog activityLog;
+    private WorkerFixture fixture;
+
+    @BeforeEach
+    void startWorker() {
+        activityLog = new ActivityLog(dataDirectory, Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
+        activityLog.recordWorkerStart("worker", 4);
+        fixture = new WorkerFixture(activityLog);
+    }
+
+    @AfterEach
+    void closeActivityLog() throws IOException {
+        activityLog.close();
+    }
+
+    @Test
+    void noBuildStartsBeforeTheFirstGrant() throws IOException {
+        deliverStart(1);
+        assertThat(readActivity("build_started")).isEmpty();
+    }
+
+    @Test
+    void repeatedAndLateDispatchesStartNothing() throws IOException {
+        deliverGrant(0, BUILD);
+        deliverStart(1);
+        deliverStart(1);
+        fixture.loop.advanceTime(1_100);
+        deliverStart(1);
+        deliverGrant(1_000);
+        deliverStart(1);
+        deliverGrant(500, BUILD);
+        deliverStart(1);
+
+        assertThat(readActivity("build_started"))
+                .singleElement()
+                .hasToString(
+                        "{\"format\":\"mergeq-activity/1\",\"sequence\":1,\"time_ms\":0,\"type\":\"build_started\",\"session\":\"s1\","
+                                + "\"lease_deadline_ms\":60000,\"build\":\"b7\",\"head\":\"c1\",\"kind\":\"speculative\",\"ordinal\":0,\"tree\":[\"c1\"]}");
+    }
+
+    @Test
+    void cancelThatOvertakesItsDispatchPreventsTheStart() throws IOException {
+        deliverGrant(0, BUILD);
+        fixture.deliverMessage(new CoordinatorMessage.CancelBuild(SESSION, BUILD));
+        deliverStart(1);
+
+        assertThat(getReportedResults()).containsExactly(BuildResult.CANCELLED);
+        assertThat(readActivity("build_started")).isEmpty();
+    }
+
+    @Test
+    void reportIsResentUntilAGrantOmitsTheBuild() {
+        deliverGrant(0, BUILD);
+        deliverStart(0.1);
+        fixture.loop.advanceTime(1_000);
+        assertThat(getReportedResults()).hasSize(3).containsOnly(BuildResult.PASSED);
+
+        deliverGrant(1_000);
+        fixture.loop.advanceTime(1_000);
+        assertThat(getReportedResults()).hasSize(3);
+    }
+
+    @Test
+    void leaseCountsFromWhenTheHeartbeatWasSent() {
+        fixture.loop.advanceTime(40_000);
+        deliverGrant(0, BUILD);
+        deliverStart(1_000);
+        fixture.loop.advanceTime(20_000);
+
+        assertThat(getReportedResults()).containsExactly(BuildResult.LOST);
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+        assertThat(fixture.getMessages(WorkerMessage.Heartbeat.class))
+                .last()
+                .matches(
+                        heartbeat -> heartbeat.opening() && !heartbeat.session().equals(SESSION));
+    }
+
+    @Test
+    void workerPausedPastItsLeaseIgnoresBufferedMessages() throws IOException {
+        deliverGrant(0, BUILD);
+        fixture.loop.advanceTime(30_000);
+        fixture.loop.skipTime(31_000);
+        deliverGrant(30_000, BUILD);
+        deliverStart(1);
+
+        assertThat(readActivity("build_started")).isEmpty();
+        assertThat(readActivity("session_ending")).hasSize(1);
+    }
+
+    @Test
+    void buildThatOutlastsTheLeaseOfAPausedWorkerGivesNoResult() throws IOException {
+        deliverGrant(0, BUILD);
+        deliverStart(70);
+        fixture.loop.skipTime(100_000);
+        fixture.loop.advanceTime(Worker.HEARTBEAT_INTERVAL_MS);
+
+        assertThat(readActivity("build_stopped"))
+                .extracting(record -> record.get("result").asText())
+                .containsExactly("lost");
+        assertThat(getReportedResults()).noneMatch(BuildResult::isConclusive);
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+    }
+
+    @Test
+    void sessionThatMayHaveExpiredBeforeItsFirstGrantIsNotUsed() throws IOException {
+        fixture.loop.advanceTime(70_000);
+        deliverGrant(70_000, BUILD);
+        deliverStart(1);
+
+        assertThat(readActivity("build_started")).isEmpty();
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+    }
+
+    @Test
+    void workerTriesEveryCoordinatorWhenNoneAcknowledges() {
+        fixture.loop.advanceTime(FailoverConnection.ACKNOWLEDGEMENT_TIMEOUT_MS - 1);
+        assertThat(fixture.connectedIndexes).hasSize(1);
+        fixture.loop.advanceTime(3_000);
+        assertThat(fixture.connectedIndexes).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
+    private void deliverGrant(long heartbeatSentAtMs, BuildId... runningBuilds) {
+        fixture.deliverMessage(new CoordinatorMessage.GrantLease(
+                SESSION, heartbeatSentAtMs, WorkerFixture.LEASE_MS, BUILD.value(), List.of(runningBuilds), List.of()));
+    }
+
+    private void deliverStart(double durationS) {
+        fixture.deliverMessage(
+                new CoordinatorMessage.StartBuild(SESSION, WorkerFixture.createRequest(BUILD, durationS)));
+    }
+
+    private List<BuildResult> getReportedResults() {
+        return fixture.getMessages(WorkerMessage.ReportBuild.class).stream()
+                .map(message -> message.report().result())
+                .toList();
+    }
+
+    private List<JsonNode> readActivity(String type) throws IOException {
+        List<JsonNode> records = new ObjectMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(Files.readAllBytes(dataDirectory.resolve(ActivityLog.FILE_NAME)))
+                .readAll();
+        return records.stream()
+                .filter(record -> record.get("type").asText().equals(type))
+                .toList();
+    }
+}
