@@ -1,0 +1,84 @@
+package io.mergeq.coordinator;
+
+import com.google.common.io.Closer;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.DirectoryLock;
+import io.mergeq.coordinator.control.ControlSettings;
+import io.mergeq.coordinator.control.Controller;
+import io.mergeq.coordinator.control.Proposal;
+import io.mergeq.coordinator.control.QueueReplica;
+import io.mergeq.coordinator.http.HttpServer;
+import io.mergeq.coordinator.rpc.PeerClient;
+import io.mergeq.coordinator.rpc.PeerEndpoint;
+import io.mergeq.coordinator.rpc.WorkerEndpoint;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.replication.NodeTransport;
+import io.mergeq.replication.ReplicatedLog;
+import io.mergeq.replication.raft.RaftLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Clock;
+import java.util.concurrent.CompletableFuture;
+
+/** One running coordinator: its store, state thread, Raft node, gRPC server and HTTP server. */
+public final class CoordinatorNode implements AutoCloseable {
+    private final Closer resources = Closer.create();
+    private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-state");
+
+    private CoordinatorNode() {}
+
+    /** Starts a coordinator, and returns without waiting for its peers. */
+    public static CoordinatorNode start(CoordinatorConfig config) throws IOException {
+        CoordinatorNode node = new CoordinatorNode();
+        try {
+            node.openResources(config);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** Returns a future that completes when the node is closed, or fails with the error that stopped it. */
+    public CompletableFuture<Void> getTermination() {
+        return loop.getTermination();
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void openResources(CoordinatorConfig config) throws IOException {
+        ControlSettings settings = NodeOptions.createControlSettings(config);
+        resources.register(DirectoryLock.acquireLock(config.dataDirectory()));
+        QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
+        addCloseAction(store::close);
+        addCloseAction(loop::close);
+        NodeTransport transport = new NodeTransport(NodeOptions.createTransportOptions(config));
+        addCloseAction(transport::close);
+        QueueReplica replica = new QueueReplica(loop, Clock.systemUTC(), store, settings.policy());
+        ReplicatedLog<Proposal> log = RaftLog.start(
+                NodeOptions.createLogOptions(config), transport, new StateThreadAdapter(loop, replica, store));
+        addCloseAction(log::close);
+
+        Controller controller = new Controller(
+                settings, loop, log, replica, peerId -> new PeerClient(transport.getPeerChannel(peerId)));
+        controller.start();
+        transport.addPeerService(new PeerEndpoint(loop, controller.getPeerService()));
+        transport.addWorkerService(new WorkerEndpoint(loop, controller.getWorkerGateway()));
+        transport.start();
+        addCloseAction(HttpServer.start(config, controller.getQueueService())::close);
+    }
+
+    /** Actions run in the reverse order of their addition. */
+    private void addCloseAction(Closeable action) {
+        resources.register(action);
+    }
+}
