@@ -28,7 +28,7 @@ final class CommandRegistry {
         for (String selected : CLASS_NAMES.containsKey(name) ? Set.of(name) : CLASS_NAMES.keySet()) {
             String className = CommandRegistry.class.getPackageName() + "." + CLASS_NAMES.get(selected);
             try {
-                root.addSubcommand(selected, Class.forName(className));
+                root.addSubcommand(selected, new CommandLine(Class.forName(className)));
             } catch (ClassNotFoundException e) {
                 throw new IllegalStateException(
                         "command '" + selected + "' is registered with the missing class " + className, e);
