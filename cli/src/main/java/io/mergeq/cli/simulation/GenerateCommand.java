@@ -21,7 +21,6 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "generate",
         description = "Generate a workload from a profile or a YAML description. Flags override both.",
-        modelTransformer = LoadFlags.class,
         sortOptions = false,
         abbreviateSynopsis = true)
 final class GenerateCommand implements Callable<Integer> {
@@ -41,8 +40,13 @@ final class GenerateCommand implements Callable<Integer> {
             description = "Write to FILE (compressed if named *.gz) instead of standard output.")
     private @Nullable Path outputFile;
 
-    @Spec
     private @Nullable CommandSpec spec;
+
+    @Spec
+    void setSpec(CommandSpec spec) {
+        this.spec = spec;
+        LoadFlags.addFlags(spec);
+    }
 
     @Override
     public Integer call() throws IOException {

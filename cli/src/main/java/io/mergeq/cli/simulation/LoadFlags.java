@@ -3,25 +3,22 @@ package io.mergeq.cli.simulation;
 import io.mergeq.simulator.generator.LoadParameter;
 import java.util.EnumMap;
 import java.util.Map;
-import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 
 /** Gives a command one flag per {@link LoadParameter}, and reads such flags. */
-final class LoadFlags implements IModelTransformer {
-    @Override
-    public CommandSpec transform(CommandSpec command) {
+final class LoadFlags {
+    private LoadFlags() {}
+
+    static void addFlags(CommandSpec command) {
         for (LoadParameter parameter : LoadParameter.values()) {
-            if (command.findOption(getFlagName(parameter)) == null) {
-                command.addOption(OptionSpec.builder(getFlagName(parameter))
-                        .type(String.class)
-                        .paramLabel(parameter.getTypeName())
-                        .description(parameter.getSummary() + " (peak: " + parameter.formatDefaultValue() + ").")
-                        .build());
-            }
+            command.addOption(OptionSpec.builder(getFlagName(parameter))
+                    .type(String.class)
+                    .paramLabel(parameter.getTypeName())
+                    .description(parameter.getSummary() + " (peak: " + parameter.formatDefaultValue() + ").")
+                    .build());
         }
-        return command;
     }
 
     /** Returns the parameters whose flags the command line of {@code command} sets. */

@@ -1,0 +1,101 @@
+package io.mergeq.api.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildSpec;
+import io.mergeq.core.CancelReason;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.Verdict;
+import io.mergeq.core.WorkerSession;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LogEntryTest {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ChangeSpec CHANGE =
+            new ChangeSpec(new ChangeId("old-b"), "author", "", List.of("t"), 1, new ChangeId("old-a"));
+    private static final WorkerSession SESSION = new WorkerSession(new SessionId("s"), "w", 4, true);
+    private static final BuildSpec BUILD = new BuildSpec(
+            new BuildId(3),
+            CHANGE.id(),
+            BuildKind.HEDGE,
+            0,
+            List.of(CHANGE.parent()),
+            List.of(),
+            0,
+            SESSION.id(),
+            "w",
+            0);
+    private static final List<QueueEvent> EVENTS = List.of(
+            new QueueEvent.QueueInitialized(8),
+            new QueueEvent.ChangeAccepted(CHANGE, 1),
+            createResolution(new Verdict.Landed(BUILD.id(), 0)),
+            createResolution(
+                    new Verdict.Failed(FailureReason.BUILD_FAILED, "message", BUILD.id(), "t", CHANGE.parent())),
+            createResolution(new Verdict.Cancelled("admin")),
+            new QueueEvent.BuildFunded(BUILD),
+            new QueueEvent.BuildCancelRequested(BUILD, CancelReason.REFUTED),
+            new QueueEvent.BuildFinished(BUILD, new BuildReport(BuildResult.FAILED, List.of("t"), "message")),
+            new QueueEvent.SessionOpened(SESSION),
+            new QueueEvent.SessionSuspicionChanged(SESSION),
+            new QueueEvent.SessionClosed(SESSION),
+            new QueueEvent.BudgetChanged(9, "admin"),
+            new QueueEvent.LandingPaused("release", "admin"),
+            new QueueEvent.LandingResumed("admin"),
+            new QueueEvent.WorkerDrainChanged("w", true, "admin"),
+            new QueueEvent.UrgencyChanged(CHANGE.id(), true, "admin"));
+
+    @Test
+    void roundTripsEveryQueueEvent() throws IOException {
+        assertThat(EVENTS).<Class<?>>extracting(Object::getClass).contains(QueueEvent.class.getPermittedSubclasses());
+        for (QueueEvent event : EVENTS) {
+            LogEntry entry = LogEntry.fromQueueEvent(1500, event);
+            assertThat(MAPPER.readValue(MAPPER.writeValueAsString(entry), LogEntry.class))
+                    .isEqualTo(entry);
+        }
+    }
+
+    @Test
+    void mapsEveryChangeIdAndNothingElse() {
+        for (QueueEvent event : EVENTS) {
+            LogEntry entry = LogEntry.fromQueueEvent(0, event);
+            LogEntry renamed = new LogEntry(0, entry.event().mapChangeIds(id -> "new-" + id));
+            assertThat(renamed.toJson().toString())
+                    .isEqualTo(entry.toJson().toString().replace("old-", "new-old-"));
+        }
+    }
+
+    @Test
+    void writesFlatJson() throws IOException {
+        assertThat(MAPPER.writeValueAsString(
+                        LogEntry.fromQueueEvent(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD))))
+                .isEqualTo("""
+                {"time_s":1800000000.500,"type":"build_funded","build":"b3","head":"old-b","kind":"hedge",\
+                "assumes_landed":["old-a"],"assumes_not_landed":[],"session":"s","worker":"w"}""");
+    }
+
+    @Test
+    void acceptsUnknownTypesAndRejectsMissingFields() throws IOException {
+        assertThat(MAPPER.readValue("{\"time_s\":1,\"type\":\"future\",\"x\":1}", LogEntry.class)
+                        .event())
+                .isEqualTo(new LogEvent.Unknown());
+        assertThatThrownBy(() -> MAPPER.readValue("{\"time_s\":1,\"type\":\"change_cancelled\"}", LogEntry.class))
+                .hasMessageContaining("change is required");
+    }
+
+    private static QueueEvent createResolution(Verdict verdict) {
+        return new QueueEvent.ChangeResolved(new ChangeOutcome(CHANGE, 1, 0, 0, verdict, List.of()));
+    }
+}

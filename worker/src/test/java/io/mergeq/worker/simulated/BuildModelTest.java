@@ -1,0 +1,96 @@
+package io.mergeq.worker.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulationEnvironment;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BuildModelTest {
+    private static final SimulationSpec PASSING = SimulationSpec.of(100, 0, List.of());
+
+    @Test
+    void reportsEarliestDefectsOnTheTargetsOfTheHead() {
+        SimulationSpec dependency = SimulationSpec.of(
+                999,
+                0,
+                List.of(
+                        Defect.of("t1"),
+                        new Defect("t3", null, null, 0.5),
+                        new Defect("t2", null, null, 0.5),
+                        new Defect("other", null, null, 0.1)));
+
+        for (int count = 0; count <= 3; count++) {
+            SimulationSpec head = PASSING.withEnvironment(new SimulationEnvironment(0, null, 30, count, List.of()));
+            BuildReport expected = new BuildReport(
+                    BuildResult.FAILED, List.of("t2", "t3", "t1").subList(0, count), "");
+            assertThat(computeBuild(0, Set.of(), dependency, head.withSpeedup(10)))
+                    .isEqualTo(new SimulatedBuild(expected, Duration.ofSeconds(5), Duration.ofSeconds(3)));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,,FAILED", "Landed,,FAILED", "Absent,,PASSED", ",0,PASSED", ",Landed,PASSED", ",Absent,FAILED"})
+    void resolvesReferencesAgainstTreeAndMainline(String with, String without, BuildResult expected) {
+        SimulationSpec head = SimulationSpec.of(100, 0, List.of(new Defect("t1", with, without, 1)))
+                .withIdPrefix("c");
+
+        assertThat(head.toPayload().references()).containsExactly(new ChangeId("c" + (with == null ? without : with)));
+        assertThat(computeBuild(0, Set.of(new ChangeId("cLanded")), PASSING, head)
+                        .report()
+                        .result())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void derivesFlakesFromSha256OfSeedWorkloadIdAndOrdinal() {
+        SimulationSpec head = SimulationSpec.of(100, 0.5, List.of())
+                .withEnvironment(new SimulationEnvironment(7, "original", 0, 1, List.of()));
+
+        assertThat(IntStream.range(0, 10)
+                        .mapToObj(ordinal -> String.join(
+                                "",
+                                computeBuild(ordinal, Set.of(), head).report().failedTargets())))
+                .containsExactly("t1", "", "", "", "t2", "", "", "t1", "t1", "t3");
+    }
+
+    @Test
+    void variesDurationsAndFailsFlakesEarlyWhenConfigured() {
+        assertDurationRange(
+                new SimulationSpec(100, 0, null, List.of(), 0.4, 0.1, SimulationEnvironment.DEFAULT), 60, 140);
+        assertDurationRange(
+                new SimulationSpec(100, 1, null, List.of(), 0, 0.1, SimulationEnvironment.DEFAULT), 10, 100);
+    }
+
+    private static void assertDurationRange(SimulationSpec head, long minimumS, long maximumS) {
+        List<Long> durationsS = IntStream.range(0, 200)
+                .mapToObj(ordinal ->
+                        computeBuild(ordinal, Set.of(), head).duration().toSeconds())
+                .toList();
+        assertThat(Collections.min(durationsS)).isBetween(minimumS, minimumS + 5);
+        assertThat(Collections.max(durationsS)).isBetween(maximumS - 5, maximumS);
+    }
+
+    /** Builds targets t1 to t3 on a tree of the changes c0, c1 and so on, the last of which is the head. */
+    private static SimulatedBuild computeBuild(int ordinal, Set<ChangeId> landed, SimulationSpec... specs) {
+        List<BuildRequest.TreeChange> tree = IntStream.range(0, specs.length)
+                .mapToObj(index -> new BuildRequest.TreeChange(new ChangeId("c" + index), specs[index].toPayload()))
+                .toList();
+        return BuildModel.computeBuild(new BuildRequest(
+                new BuildId(1), BuildKind.SPECULATIVE, ordinal, List.of("t1", "t2", "t3"), tree, landed));
+    }
+}
