@@ -13,6 +13,8 @@ final class CommandRegistry {
     static {
         // Clusters and nodes
         CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
+        CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
+        CLASS_NAMES.put("worker", "node.WorkerCommand");
 
         // Clients
 

@@ -26,6 +26,11 @@ public final class OutputOptions {
         return Objects.requireNonNull(command).commandLine().getOut();
     }
 
+    /** Returns standard error, for messages that are not part of the result. */
+    public PrintWriter getErrorWriter() {
+        return Objects.requireNonNull(command).commandLine().getErr();
+    }
+
     /** Prints {@code value} as one line of JSON, with property names in snake case. */
     public void printJson(Object value) {
         try {

@@ -1,0 +1,41 @@
+package io.mergeq.cli;
+
+import static io.mergeq.cli.testing.InProcessCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MainTest {
+    @Test
+    void showsHelpOfEveryRegisteredCommand() {
+        assertThat(Main.createCommandLine().getSubcommands().keySet())
+                .contains("cluster", "worker")
+                .allSatisfy(name -> assertThat(
+                                runCommand(name, "--help").assertSuccess().standardOutput())
+                        .contains("Usage: mergeq " + name));
+    }
+
+    @Test
+    void loadsOnlyNamedCommand() {
+        assertThat(Main.createCommandLine("worker", "--help").getSubcommands()).containsOnlyKeys("worker");
+    }
+
+    @Test
+    void suggestsCommandForMisspelledName() {
+        assertThat(runCommand("clustr").assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains("mergeq cluster");
+    }
+
+    @Test
+    void reportsMissingFileOnOneLine(@TempDir Path directory) {
+        Path file = directory.resolve("missing.yaml");
+
+        assertThat(runCommand("worker", "--config", file)
+                        .assertExitStatus(ExitStatus.USAGE_ERROR)
+                        .standardError()
+                        .lines())
+                .containsExactly("mergeq: " + file + ": no such file");
+    }
+}
