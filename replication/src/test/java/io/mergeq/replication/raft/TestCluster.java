@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,9 +151,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestNode waitForLeader() {
+        return waitForLeaderAmong(nodes.values());
+    }
+
+    static TestNode waitForLeaderAmong(Collection<TestNode> candidates) {
         AtomicReference<TestNode> leader = new AtomicReference<>();
         waitUntil(() -> {
-            nodes.values().stream()
+            candidates.stream()
                     .filter(node -> succeeds(node.log().confirmLeadership(node.state().leaderTerm)))
                     .forEach(leader::set);
             return leader.get() != null;
