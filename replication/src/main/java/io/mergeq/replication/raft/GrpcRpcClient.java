@@ -14,8 +14,6 @@ import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
-import io.mergeq.replication.NodeTransport;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class GrpcRpcClient implements RpcClient {
     /** Carries this client's dependencies, because SOFAJRaft constructs it through a global factory. */
     static final class Options extends NodeOptions {
-        private final Map<String, PeerClient> peers = new HashMap<>();
+        private final Map<String, PeerClient> peers;
         private final GateFilter gateFilter;
 
-        Options(NodeTransport transport, GateFilter gateFilter) {
+        Options(Map<String, PeerClient> peers, GateFilter gateFilter) {
             this.gateFilter = gateFilter;
-            for (String peerId : transport.getPeerIds()) {
-                peers.put(peerId, new PeerClient(peerId, transport.getPeerChannel(peerId)));
-            }
+            this.peers = peers;
         }
     }
 

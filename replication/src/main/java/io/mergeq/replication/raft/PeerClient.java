@@ -1,11 +1,14 @@
 package io.mergeq.replication.raft;
 
+import com.google.common.collect.Maps;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
+import io.mergeq.replication.NodeTransport;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,10 +26,19 @@ final class PeerClient {
     private final AtomicBoolean reachable = new AtomicBoolean(true);
     private @Nullable OrderedCallStream stream;
 
-    PeerClient(String peerId, Channel channel) {
+    private PeerClient(String peerId, Channel channel) {
         this.peerId = peerId;
         // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
         stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
+    }
+
+    /** Returns a client for each peer, by peer id. */
+    static Map<String, PeerClient> createClients(NodeTransport transport) {
+        return Maps.toMap(transport.getPeerIds(), peerId -> new PeerClient(peerId, transport.getPeerChannel(peerId)));
+    }
+
+    boolean isReachable() {
+        return reachable.get();
     }
 
     CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {

@@ -18,6 +18,7 @@ import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -54,10 +55,12 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
         RestartGate gate = new RestartGate(transport.getPeerIds());
         RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate);
         GateFilter gateFilter = new GateFilter(gate, () -> node.getPeerState().logPosition());
-        RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, task -> {
+        Map<String, PeerClient> peers = PeerClient.createClients(transport);
+        CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
+        RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);
         });
-        NodeOptions nodeOptions = new GrpcRpcClient.Options(transport, gateFilter);
+        NodeOptions nodeOptions = new GrpcRpcClient.Options(peers, gateFilter);
         nodeOptions.setFsm(adapter);
         RaftSettings.configureNode(nodeOptions, options, cluster.members().keySet());
         RaftLogStorage.verifyLog(groupId, nodeOptions);

@@ -31,13 +31,15 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
     private final LogStateMachine<C> delegate;
+    private final CommitNotifier commitNotifier;
     private final Executor snapshotExecutor;
     private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
     private final AtomicLong entriesSinceSnapshot = new AtomicLong();
     private boolean leading;
 
-    RaftStateMachine(LogStateMachine<C> delegate, Executor snapshotExecutor) {
+    RaftStateMachine(LogStateMachine<C> delegate, CommitNotifier commitNotifier, Executor snapshotExecutor) {
         this.delegate = delegate;
+        this.commitNotifier = commitNotifier;
         this.snapshotExecutor = snapshotExecutor;
     }
 
@@ -104,6 +106,7 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     private void applyBatch(Iterator iterator) {
         List<CommittedEntry<C>> entries = new ArrayList<>();
         List<Runnable> completions = new ArrayList<>();
+        LogPosition lastProposedPosition = null;
         long byteCount = 0;
         while (iterator.hasNext() && entries.size() < MAX_BATCH_ENTRIES && byteCount < MAX_BATCH_BYTES) {
             @SuppressWarnings("unchecked") // RaftLog<C> submits no other closure.
@@ -115,10 +118,14 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
             entries.add(new CommittedEntry<>(
                     index, iterator.getTerm(), data, proposal == null ? null : proposal.context()));
             if (proposal != null) {
+                lastProposedPosition = new LogPosition(iterator.getTerm(), index);
                 completions.add(() -> proposal.result().complete(index));
             }
             byteCount += data.size();
             iterator.next();
+        }
+        if (lastProposedPosition != null) {
+            commitNotifier.notifyFollowers(lastProposedPosition);
         }
         if (runCallback(() -> delegate.applyEntries(entries))) {
             entriesSinceSnapshot.addAndGet(entries.size());
