@@ -17,6 +17,11 @@ final class CommandRegistry {
         CLASS_NAMES.put("worker", "node.WorkerCommand");
 
         // Clients
+        CLASS_NAMES.put("submit", "client.SubmitCommand");
+        CLASS_NAMES.put("status", "client.StatusCommand");
+        CLASS_NAMES.put("list", "client.ListCommand");
+        CLASS_NAMES.put("cancel", "client.CancelCommand");
+        CLASS_NAMES.put("replay", "replay.ReplayCommand");
 
         // Simulation
         CLASS_NAMES.put("simulate", "simulation.SimulateCommand");

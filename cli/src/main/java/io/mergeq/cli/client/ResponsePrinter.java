@@ -1,0 +1,152 @@
+package io.mergeq.cli.client;
+
+import static io.mergeq.api.ApiJson.formatEnum;
+import static io.mergeq.cli.client.TerminalText.formatDuration;
+import static io.mergeq.cli.client.TerminalText.formatList;
+
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.BuildDetail;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.VerdictDetail;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
+import io.mergeq.core.LandingPause;
+import java.io.PrintWriter;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Prints API responses as text, or with {@code --json} in the form that the API gives them. */
+final class ResponsePrinter {
+    private static final int MAX_FIELD_VALUES = 10;
+    private static final int MAX_CELL_VALUES = 3;
+
+    private final OutputOptions output;
+    private final long nowMs;
+
+    ResponsePrinter(OutputOptions output, Clock clock) {
+        this.output = output;
+        this.nowMs = clock.millis();
+    }
+
+    void printAcceptance(SubmitResponse response) {
+        printResponse(response, writer -> writer.println(response.id()));
+    }
+
+    void printVerdict(ChangeDetail change) {
+        printResponse(
+                change, writer -> writer.println(TerminalText.sanitizeText(change.id() + " " + formatState(change))));
+    }
+
+    void printChange(ChangeDetail change) {
+        printResponse(change, writer -> {
+            Table fields = new Table("Change", change.id()).addRow("State", formatState(change));
+            if (!change.title().isEmpty()) {
+                fields.addRow("Title", change.title());
+            }
+            fields.addRow("Author", change.author())
+                    .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
+                    .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
+            if (change.parent() != null) {
+                fields.addRow("Parent", change.parent());
+            }
+            if (!change.state().isFinal()) {
+                fields.addRow("Dependencies", formatList(change.dependencies(), MAX_FIELD_VALUES));
+            }
+            fields.print(writer);
+            if (!change.builds().isEmpty()) {
+                writer.println();
+                createBuildTable(change).print(writer);
+            }
+        });
+    }
+
+    void printChanges(ChangePage page) {
+        printResponse(page, writer -> {
+            if (page.changes().isEmpty()) {
+                writer.println("No changes.");
+                return;
+            }
+            Table table = new Table("ID", "STATE", "TIME IN QUEUE", "DEPENDENCIES", "BUILDS", "AUTHOR", "TITLE");
+            for (ChangeSummary change : page.changes()) {
+                boolean isFinal = change.state().isFinal();
+                table.addRow(
+                        change.id(),
+                        formatEnum(change.state()),
+                        formatInterval(change.acceptedAtMs(), change.resolvedAtMs()),
+                        isFinal ? null : change.dependencyCount(),
+                        isFinal ? null : change.runningBuildCount(),
+                        change.author(),
+                        change.title());
+            }
+            table.print(writer);
+            if (page.nextCursor() != null) {
+                writer.println("More changes may follow: continue 'mergeq list' with --cursor " + page.nextCursor());
+            }
+        });
+    }
+
+    void printQueue(QueueSummary queue) {
+        printResponse(queue, writer -> {
+            Table fields = new Table(
+                            "Changes",
+                            queue.pendingCount() + " pending, " + queue.landedCount() + " landed, "
+                                    + queue.failedCount() + " failed, " + queue.cancelledCount() + " cancelled")
+                    .addRow(
+                            "Builds",
+                            queue.runningBuildCount() + " running, " + queue.cancellingBuildCount()
+                                    + " cancelling, budget " + queue.budget())
+                    .addRow("Workers", queue.workerCount() + " with " + queue.workerSlotCount() + " slots");
+            LandingPause pause = queue.landingPause();
+            if (pause != null) {
+                fields.addRow("Landing", "paused by " + pause.actor() + ": " + pause.reason());
+            }
+            fields.print(writer);
+        });
+    }
+
+    private void printResponse(Object response, Consumer<PrintWriter> textPrinter) {
+        if (output.isJson()) {
+            output.getWriter().println(ApiJson.formatJson(response));
+        } else {
+            textPrinter.accept(output.getWriter());
+        }
+    }
+
+    private Table createBuildTable(ChangeDetail change) {
+        Table table = new Table("BUILD", "KIND", "STATE", "TIME", "WORKER", "ASSUMES LANDED", "ASSUMES NOT LANDED");
+        for (BuildDetail build : change.builds()) {
+            String state = formatEnum(build.result() == null ? build.state() : build.result());
+            table.addRow(
+                    build.id(),
+                    formatEnum(build.kind()),
+                    build.failedTargets().isEmpty() ? state : state + " on " + formatList(build.failedTargets(), 1),
+                    formatInterval(
+                            build.fundedAtMs(),
+                            build.finishedAtMs() == null ? change.resolvedAtMs() : build.finishedAtMs()),
+                    build.worker(),
+                    formatList(build.assumesLanded(), MAX_CELL_VALUES),
+                    formatList(build.assumesNotLanded(), MAX_CELL_VALUES));
+        }
+        return table;
+    }
+
+    private String formatState(ChangeDetail change) {
+        String duration = formatInterval(change.acceptedAtMs(), change.resolvedAtMs());
+        VerdictDetail verdict = change.verdict();
+        if (verdict == null) {
+            return formatEnum(change.state()) + " for " + duration;
+        }
+        String conflict = verdict.conflictsWith() == null ? "" : " (conflicts with " + verdict.conflictsWith() + ")";
+        return formatEnum(change.state()) + " after " + duration + ": " + verdict.message() + conflict;
+    }
+
+    private String formatInterval(long startMs, @Nullable Long endMs) {
+        return formatDuration((endMs == null ? nowMs : endMs) - startMs);
+    }
+}

@@ -1,0 +1,127 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.SubmitRequest;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import java.io.PrintWriter;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code mergeq submit}. */
+@Command(
+        name = "submit",
+        description = "Submit a change, and print its id once a quorum has stored it.",
+        sortOptions = false,
+        abbreviateSynopsis = true)
+public final class SubmitCommand implements Callable<Integer> {
+    private static final int GENERATED_ID_DIGITS = 14;
+
+    @Option(
+            names = {"--targets", "--target"},
+            required = true,
+            split = ",",
+            paramLabel = "TARGET",
+            description = "The build targets that the change affects; * for all.")
+    private List<String> targets = new ArrayList<>();
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description =
+                    "The change's id. Submitting the same id and content again has no effect. Default: a random id.")
+    private @Nullable String id;
+
+    @Option(names = "--title", paramLabel = "TEXT", description = "A description of the change.")
+    private @Nullable String title;
+
+    @Option(names = "--author", paramLabel = "NAME", description = "Default: the authenticated user.")
+    private @Nullable String author;
+
+    @Option(names = "--parent", paramLabel = "ID", description = "The change that this one is stacked on.")
+    private @Nullable String parent;
+
+    @Option(names = "--lines-changed", paramLabel = "N", description = "The size of the change. Default: 0.")
+    private int linesChanged;
+
+    @Option(
+            names = "--wait",
+            description = "Follow the change until it is final. Exit with 0 if it lands, else with 1.")
+    private boolean waitsForVerdict;
+
+    @Mixin
+    private SimulationOptions simulation = new SimulationOptions();
+
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
+        List<String> targetNames = targets.stream().map(String::strip).toList();
+        if (targetNames.isEmpty() || targetNames.contains("")) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--targets must not contain a blank target");
+        }
+        SubmitRequest request = new SubmitRequest(
+                changeId,
+                author,
+                title,
+                targetNames,
+                linesChanged,
+                parent,
+                simulation.createSimulation(changeId, targetNames));
+        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        SubmitResponse response = submitChange(client, request);
+        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
+        if (!waitsForVerdict) {
+            printer.printAcceptance(response);
+            return ExitStatus.SUCCESS;
+        }
+        PrintWriter errors = Objects.requireNonNull(spec).commandLine().getErr();
+        errors.println(changeId + " accepted");
+        ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(changeId);
+        printer.printVerdict(change);
+        return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+    }
+
+    private static SubmitResponse submitChange(QueueClient client, SubmitRequest request) {
+        try {
+            return client.submitChange(request);
+        } catch (ApiException e) {
+            if (e.getCode().getExitStatus() != ExitStatus.UNAVAILABLE) {
+                throw e;
+            }
+            throw new CommandException(
+                    ExitStatus.UNAVAILABLE,
+                    e.getMessage() + "; the change may have been accepted, so retry with --id " + request.id(),
+                    e);
+        }
+    }
+
+    private static String generateId() {
+        return "c" + HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), GENERATED_ID_DIGITS);
+    }
+}

@@ -1,0 +1,36 @@
+package io.mergeq.cli.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Formats values for a terminal. */
+public final class TerminalText {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+    private TerminalText() {}
+
+    /** Replaces control characters with spaces, so that {@code text} cannot drive the terminal. */
+    public static String sanitizeText(String text) {
+        return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
+    }
+
+    /** Formats a duration in its two largest units, such as {@code 12m5s}. A negative one is formatted as zero. */
+    static String formatDuration(long durationMs) {
+        Duration duration = Duration.ofMillis(Math.max(0, durationMs));
+        if (duration.toDays() > 0) {
+            return duration.toDays() + "d" + duration.toHoursPart() + "h";
+        } else if (duration.toHours() > 0) {
+            return duration.toHours() + "h" + duration.toMinutesPart() + "m";
+        }
+        return (duration.toMinutes() > 0 ? duration.toMinutes() + "m" : "") + duration.toSecondsPart() + "s";
+    }
+
+    /** Joins the first {@code maxCount} of {@code values}, and gives the number of the others. */
+    static String formatList(List<String> values, int maxCount) {
+        if (values.size() <= maxCount) {
+            return values.isEmpty() ? "-" : String.join(", ", values);
+        }
+        return String.join(", ", values.subList(0, maxCount)) + " and " + (values.size() - maxCount) + " more";
+    }
+}

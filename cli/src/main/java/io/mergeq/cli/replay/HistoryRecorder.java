@@ -1,0 +1,68 @@
+package io.mergeq.cli.replay;
+
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.events.LogEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a client history. It is thread-safe, and flushes each line so that a killed client leaves a usable file. */
+final class HistoryRecorder implements Closeable {
+    private final Writer writer;
+    private final Clock clock;
+
+    /** Creates a recorder that discards its lines if {@code file} is null. */
+    HistoryRecorder(@Nullable Path file, ClientHistoryEntry.Header header, Clock clock) throws IOException {
+        this.writer = file == null ? Writer.nullWriter() : Files.newBufferedWriter(file);
+        this.clock = clock;
+        writeLine(header);
+    }
+
+    /** Runs {@code request} between its two lines, and rethrows its failure. */
+    void recordRequest(ClientHistoryEntry.Operation operation, String change, Runnable request) {
+        writeLine(
+                new ClientHistoryEntry(ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null));
+        try {
+            request.run();
+        } catch (ApiException e) {
+            recordResponse(operation, change, e.getError());
+            throw e;
+        }
+        recordResponse(operation, change, null);
+    }
+
+    void recordVerdict(LogEntry entry) {
+        writeLine(new ClientHistoryEntry(
+                ClientHistoryEntry.Type.VERDICT,
+                clock.millis(),
+                null,
+                entry.event().findChangeId(),
+                null,
+                entry));
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        writer.close();
+    }
+
+    private void recordResponse(ClientHistoryEntry.Operation operation, String change, @Nullable ApiError error) {
+        writeLine(new ClientHistoryEntry(
+                ClientHistoryEntry.Type.RESPONSE, clock.millis(), operation, change, error, null));
+    }
+
+    private synchronized void writeLine(Object value) {
+        try {
+            writer.append(ApiJson.formatJson(value)).append('\n').flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
