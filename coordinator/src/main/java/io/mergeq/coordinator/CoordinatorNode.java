@@ -2,7 +2,6 @@ package io.mergeq.coordinator;
 
 import com.google.common.io.Closer;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.DirectoryLock;
 import io.mergeq.coordinator.control.ControlSettings;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
@@ -57,7 +56,6 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private void openResources(CoordinatorConfig config) throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
-        resources.register(DirectoryLock.acquireLock(config.dataDirectory()));
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
         addCloseAction(store::close);
         addCloseAction(loop::close);

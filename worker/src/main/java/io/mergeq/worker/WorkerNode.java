@@ -1,6 +1,5 @@
 package io.mergeq.worker;
 
-import io.mergeq.config.DirectoryLock;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.protocol.loop.ThreadEventLoop;
 import java.io.IOException;
@@ -16,13 +15,11 @@ public final class WorkerNode implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
 
     private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-worker");
-    private final DirectoryLock directoryLock;
     private final ActivityLog activityLog;
     private final GrpcCoordinatorTransport transport;
     private final Worker worker;
 
-    private WorkerNode(WorkerConfig config, DirectoryLock directoryLock, SessionFile sessionFile) {
-        this.directoryLock = directoryLock;
+    private WorkerNode(WorkerConfig config, SessionFile sessionFile) {
         this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC());
         this.transport = new GrpcCoordinatorTransport(loop, config);
         this.worker = new Worker(
@@ -37,11 +34,14 @@ public final class WorkerNode implements AutoCloseable {
                         sessionFile::createSessionId));
     }
 
-    /** Starts a worker, and returns without waiting for a coordinator. */
+    /**
+     * Starts a worker, and returns without waiting for a coordinator. The caller must ensure that no other worker uses the
+     * data directory, because the session that is stored there gets closed.
+     */
     public static WorkerNode start(WorkerConfig config) throws IOException {
         Files.createDirectories(config.dataDirectory());
         SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
-        WorkerNode node = new WorkerNode(config, DirectoryLock.acquireLock(config.dataDirectory()), sessionFile);
+        WorkerNode node = new WorkerNode(config, sessionFile);
         node.loop.execute(() -> {
             node.activityLog.recordWorkerStart(config.name(), config.slots());
             node.worker.start(sessionFile.findPreviousSession().stream().toList());
@@ -62,8 +62,7 @@ public final class WorkerNode implements AutoCloseable {
                 .exceptionally(error -> null)
                 .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
-        try (directoryLock;
-                activityLog;
+        try (activityLog;
                 transport) {
             loop.close();
         } catch (IOException e) {
