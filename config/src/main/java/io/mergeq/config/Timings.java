@@ -18,7 +18,7 @@ public record Timings(
         Duration suspicionTimeout,
         Duration snapshotInterval) {
     public static final Timings DEFAULT = new Timings(
-            Duration.ofSeconds(1),
+            Duration.ofMillis(600),
             Duration.ofMinutes(1),
             Duration.ofSeconds(5),
             Duration.ofSeconds(10),
