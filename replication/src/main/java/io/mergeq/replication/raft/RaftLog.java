@@ -48,9 +48,9 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
     public static <C> ReplicatedLog<C> start(
             RaftLogOptions options, NodeTransport transport, LogStateMachine<C> stateMachine) throws IOException {
         TransportOptions cluster = transport.getOptions();
-        StorageIdentity.claimDirectory(options.directory(), cluster);
         RocksDbLibrary.load(options.directory());
         String groupId = RaftSettings.configureGroup(cluster);
+        StorageIdentity.claimDirectory(options.directory(), cluster);
 
         RestartGate gate = new RestartGate(transport.getPeerIds());
         RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate);
