@@ -12,6 +12,7 @@ final class CommandRegistry {
 
     static {
         // Clusters and nodes
+        CLASS_NAMES.put("demo", "demo.DemoCommand");
         CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
         CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
         CLASS_NAMES.put("worker", "node.WorkerCommand");
