@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import io.mergeq.replication.RocksDbLibrary;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -37,8 +37,7 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         StorageFiles.deleteDirectory(stagingDirectory);
         StorageFiles.deleteDirectory(databaseDirectory);
         Files.createDirectories(databaseDirectory);
-        NativeLibraryLoader.getInstance().loadLibrary(workingDirectory.toString());
-        RocksDB.loadLibrary();
+        RocksDbLibrary.load(workingDirectory);
         settings = new RocksDbSettings();
         database = openDatabase(true);
     }

@@ -1,0 +1,34 @@
+# Keeping the history exact during log replay
+
+## Problem
+Ten million final changes do not fit a 1 GiB heap, so they go to disk. But the state machine reads them: a submission
+whose id is already final is a retry and has no effect. If the disk is ahead of the log position after a restart, replay
+skips that submission and the replica diverges. This was seen by reading `SubmissionManager`, before any code existed.
+
+## Options
+Only the last was built and measured. The others were rejected on reasoning.
+
+| Option | Why not |
+| --- | --- |
+| A durable database whose reads hide rows beyond the applied position | A second durable copy must agree with the Raft snapshot after power loss or a disk rollback, and a lagging follower needs checkpoints anyway |
+| A disposable database, checkpointed on the state thread | The checkpoint flushes and syncs the memtable while commands wait |
+| **A disposable database, checkpointed on another thread** | Chosen |
+
+The history is append-only, so two counts (final changes and events) identify any earlier version of it. The state thread
+records them and copies the pending state. The checkpoint, taken later, holds a superset, and loading deletes the excess.
+The database needs no write-ahead log, and there is one recovery path for a restart and for a snapshot from the leader.
+
+Event expiry is the one deletion, and it would break the superset rule. So readers compute expiry from the event count,
+and rows are deleted only when a snapshot is written, up to that snapshot's own position.
+
+## Numbers
+`docs/storage.md` has the figures at 10 million changes. By itself, moving the write off the state thread cuts the pause
+from the whole save (182 to 224 ms) to 21 to 26 ms. With no pending change the pause was 0.2 ms, so it follows pending
+work. Peak resident memory was 553 MiB at 6.5 million changes, with a 512 MiB heap limit. On a 30 MiB file system, the
+store stopped with "No space left on device" and the file's name.
+
+Not measured: a cold page cache, and changes with many builds or long paths, whose rows are larger.
+
+## A mistake
+The first version deleted the working database at start before taking any lock, so a second process on the same directory
+would have destroyed the first one's files. RocksDB's own lock comes too late. The store now locks its directory first.

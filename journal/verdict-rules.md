@@ -1,0 +1,21 @@
+# Reviewing the verdict rules
+
+The state machine must keep its promises under any planner. Reading it against the rules found four gaps. Each got a test
+that failed before its fix. The random command test found the first as well.
+
+| Gap | Fix |
+| --- | --- |
+| A path could assume that its head's own stack parent does not land | Rejected as an invalid path |
+| Failing a change for lost builds needed a loss on every worker, up to 8. With three workers, one drained, the change stayed pending forever | Count only workers that get builds |
+| Two flakes could fail a change whose probe had passed on the same tree | The probe overrides them, up to 8 failures. Without that bound a change could neither land nor fail |
+| A failure that named no target was confirmed by a dependent's failure on a target that the change does not affect | The confirming build must name no target or one of the change's |
+
+Left as it is: the confirming failure need not have assumptions that held, so a dependency's defect plus one flake meets
+the state machine's minimum. A stricter minimum would stop a probabilistic planner from using probes and dependents as
+evidence, and its cost was not measured. The baseline policies require two matching failures. Any other planner must weigh
+this case itself.
+
+## Do the property tests find bugs?
+Five bugs were planted, one at a time, and `QueueStateMachinePropertyTest` alone failed on each: landing from a refuted
+build, not cancelling a refuted hedge, ignoring a wrong assumption in a scoped failure, dropping a field when restoring a
+snapshot, and not re-evaluating a dependent that has one result.
