@@ -1,0 +1,122 @@
+package io.mergeq.api.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SubmitResponse;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FailoverTransportTest {
+    private static final String SUCCESS_BODY = "{\"id\":\"a\",\"added_in_later_version\":1}";
+    private static final ApiRequest REQUEST = ApiRequest.createPost("/v1/changes", Map.of());
+    private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+
+    private final List<Closeable> servers = new ArrayList<>();
+
+    @AfterEach
+    void closeServers() throws IOException {
+        for (Closeable server : servers) {
+            server.close();
+        }
+    }
+
+    @Test
+    void skipsPausedAndUnavailableCoordinators() throws IOException {
+        FailoverTransport transport = createTransport(
+                LONG_TIMEOUT,
+                startPausedServer(),
+                startFailingServer(ErrorCode.UNAVAILABLE),
+                startServer(502, "<html>", Duration.ZERO),
+                startServer(200, SUCCESS_BODY, Duration.ZERO));
+        assertThat(transport.sendRequest(REQUEST, SubmitResponse.class).id()).isEqualTo("a");
+    }
+
+    @Test
+    void failsOverWhenWriteToPausedCoordinatorBlocks() throws IOException {
+        FailoverTransport transport =
+                createTransport(LONG_TIMEOUT, startPausedServer(), startServer(200, SUCCESS_BODY, Duration.ZERO));
+        ApiRequest request = ApiRequest.createPost("/v1/changes", "x".repeat(16 << 20));
+        assertThat(transport.sendRequest(request, SubmitResponse.class).id()).isEqualTo("a");
+    }
+
+    @Test
+    void extendsAttemptTimeoutForSlowCluster() throws IOException {
+        FailoverTransport transport =
+                createTransport(LONG_TIMEOUT, startServer(200, SUCCESS_BODY, Duration.ofMillis(900)));
+        assertThat(transport.sendRequest(REQUEST, SubmitResponse.class).id()).isEqualTo("a");
+    }
+
+    @Test
+    void throwsPermanentErrorUnchanged() throws IOException {
+        FailoverTransport transport = createTransport(
+                LONG_TIMEOUT,
+                startFailingServer(ErrorCode.OVERLOADED),
+                startFailingServer(ErrorCode.CONFLICTING_CONTENT));
+        assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
+                .isInstanceOf(ApiException.class)
+                .hasMessage("CONFLICTING_CONTENT");
+    }
+
+    @Test
+    void namesEveryCoordinatorAfterRetryTimeout() throws IOException {
+        URI paused = startPausedServer();
+        URI unavailable = startFailingServer(ErrorCode.UNAVAILABLE);
+        assertThatThrownBy(() ->
+                        createTransport(Duration.ZERO, paused, unavailable).sendRequest(REQUEST, SubmitResponse.class))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+                .hasMessageContainingAll(paused.toString(), unavailable.toString());
+    }
+
+    private static FailoverTransport createTransport(Duration retryTimeout, URI... coordinators) {
+        return new FailoverTransport(List.of(coordinators), 0, new HttpTransport("token", null), retryTimeout);
+    }
+
+    /** Returns a socket that completes the TCP handshake and never reads, like that of a stopped process. */
+    private URI startPausedServer() throws IOException {
+        ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        servers.add(socket);
+        return URI.create("http://localhost:" + socket.getLocalPort());
+    }
+
+    private URI startFailingServer(ErrorCode code) throws IOException {
+        return startServer(
+                code.getHttpStatus(),
+                ApiJson.formatJson(new ApiException(code, code.name()).getError()),
+                Duration.ZERO);
+    }
+
+    private URI startServer(int status, String body, Duration delay) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+                Thread.sleep(delay.toMillis());
+                exchange.sendResponseHeaders(status, 0);
+                exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        server.start();
+        servers.add(() -> server.stop(0));
+        return URI.create("http://localhost:" + server.getAddress().getPort());
+    }
+}

@@ -1,0 +1,102 @@
+package io.mergeq.coordinator.http;
+
+import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
+import static io.mergeq.coordinator.http.ServerFixture.createRequest;
+import static io.mergeq.coordinator.http.ServerFixture.parseError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.Token;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpServerTest {
+    private final ClusterDefinition cluster = ClusterDefinition.createOnFreePorts(1, 10);
+
+    @AutoClose
+    private final ServerFixture server = new ServerFixture(cluster);
+
+    @Test
+    void requiresTokenOfUser() throws IOException {
+        for (String path : List.of("/v1/queue", "/v1/cluster", "/v1/events", "/v1/changes", "/v1/changes/a")) {
+            assertThat(parseError(server.sendAnonymousGet(path)).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        }
+        for (Token token : List.of(Token.generate(), cluster.workerToken(), cluster.peerToken())) {
+            assertErrorCode(
+                    ErrorCode.UNAUTHENTICATED, () -> server.createClient(token).submitChange(createRequest("a", "x")));
+        }
+    }
+
+    @Test
+    void letsOnlySubmitterOrAdministratorCancel() {
+        server.client.submitChange(createRequest("a", "x"));
+        assertErrorCode(
+                ErrorCode.PERMISSION_DENIED, () -> server.createClient("bob").cancelChange("a"));
+        assertThat(server.createClient("admin").cancelChange("a").state()).isEqualTo(ChangeState.CANCELLED);
+        assertThat(server.client.cancelChange("a").verdict().actor()).isEqualTo("admin");
+    }
+
+    @Test
+    void namesAwaitedPeersWithoutCredentials() {
+        assertThat(server.sendAnonymousGet("/readyz").statusCode()).isEqualTo(200);
+        server.service.awaitedPeerIds = List.of("coordinator-2");
+        HttpResponse<String> readiness = server.sendAnonymousGet("/readyz");
+        assertThat(readiness.statusCode()).isEqualTo(503);
+        assertThat(readiness.body()).contains("\"waiting_for_peers\":[\"coordinator-2\"]");
+        assertThat(server.sendAnonymousGet("/healthz").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void usesErrorBodyForRoutingFailures() throws IOException {
+        assertThat(parseError(server.sendGet("/v2/queue")).code()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(parseError(server.sendPost("/v1/queue", "{}")).code()).isEqualTo(ErrorCode.METHOD_NOT_ALLOWED);
+        assertThat(parseError(server.sendGet("/v1/changes/%00")).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void givesRetryHintWithoutQuorum() throws IOException {
+        server.service.quorum = CompletableFuture.failedFuture(
+                new ServiceUnavailableException(ServiceUnavailableException.Reason.UNAVAILABLE, "no leader"));
+        assertThat(parseError(server.sendGet("/v1/queue")))
+                .isEqualTo(new ApiError(ErrorCode.UNAVAILABLE, "no leader", null, 100L));
+    }
+
+    @Test
+    void refusesRequestsBeyondConcurrencyLimitAndRecovers() throws IOException {
+        server.service.quorum = new CompletableFuture<>();
+        List<CompletableFuture<HttpResponse<String>>> blocked = Stream.generate(() -> server.startGet("/v1/queue"))
+                .limit(ApiLimits.MAX_REQUESTS_IN_FLIGHT)
+                .toList();
+        await().atMost(Duration.ofSeconds(60)).until(() -> server.service.readCount.get() == blocked.size());
+        assertThat(parseError(server.sendGet("/v1/queue")).code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(server.sendAnonymousGet("/healthz").statusCode()).isEqualTo(200);
+
+        server.service.quorum.complete(null);
+        assertThat(blocked).allMatch(response -> response.join().statusCode() == 200);
+        assertThat(server.sendGet("/v1/queue").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void servesTls(@TempDir Path directory) throws IOException {
+        ClusterDefinition secureCluster =
+                ClusterDefinition.createOnFreePorts(1, 7).withTls(directory);
+        assertThat(secureCluster.createClientConfig().urls().get(0)).hasScheme("https");
+        try (ServerFixture secureServer = new ServerFixture(secureCluster)) {
+            assertThat(secureServer.client.getQueueSummary().budget()).isEqualTo(7);
+        }
+    }
+}

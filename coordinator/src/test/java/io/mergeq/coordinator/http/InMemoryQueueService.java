@@ -1,0 +1,80 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.Transition;
+import io.mergeq.planner.Policy;
+import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.replication.ReplicationStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The production state machine and store, without replication, planning or workers. */
+final class InMemoryQueueService implements QueueService {
+    private final QueueStore store = QueueStore.createInMemory();
+    private CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+    private long timeMs;
+
+    /** Reads and commands start when this completes, and fail if it does. */
+    volatile CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
+
+    volatile List<String> awaitedPeerIds = List.of();
+    final AtomicInteger readCount = new AtomicInteger();
+
+    synchronized Optional<Rejection> applyCommand(Command command) {
+        Transition transition = store.applyEntry(new LogEntry(++timeMs, List.of(command)), applied -> {})
+                .get(0);
+        nextEntry.complete(null);
+        nextEntry = new CompletableFuture<>();
+        return Optional.ofNullable(transition.rejection());
+    }
+
+    @Override
+    public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+        return quorum.thenApply(unused -> applyCommand(command));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readState(StateReader<T> reader) {
+        CompletableFuture<T> result = quorum.thenApply(unused -> runReader(reader));
+        readCount.incrementAndGet();
+        return result;
+    }
+
+    @Override
+    public HistoryReader getHistory() {
+        return store.getHistory();
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout) {
+        return getHistory().getLastEventSequence() > sequence
+                ? CompletableFuture.completedFuture(null)
+                : nextEntry.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public ReplicationStatus getNodeStatus() {
+        return new ReplicationStatus(
+                "node",
+                ReplicationStatus.Role.LEADER,
+                1,
+                Optional.of("node"),
+                0,
+                0,
+                0,
+                awaitedPeerIds.isEmpty(),
+                awaitedPeerIds);
+    }
+
+    private synchronized <T> T runReader(StateReader<T> reader) {
+        return reader.readState(store.getView(), Policy.DEFAULT.createPlanner(store.getView(), List.of()));
+    }
+}

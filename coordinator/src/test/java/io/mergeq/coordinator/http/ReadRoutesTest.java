@@ -1,0 +1,148 @@
+package io.mergeq.coordinator.http;
+
+import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
+import static io.mergeq.coordinator.http.ServerFixture.createRequest;
+import static io.mergeq.coordinator.http.ServerFixture.parseError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.api.BuildDetail;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.EventPage;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.SessionId;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReadRoutesTest {
+    @AutoClose
+    private final ServerFixture server = new ServerFixture();
+
+    @BeforeEach
+    void submitChanges() {
+        server.client.submitChange(createRequest("a", "x"));
+        server.client.submitChange(createRequest("b", "x", "y"));
+        server.createClient("bob").submitChange(createRequest("c", "z"));
+        server.client.submitChange(createRequest("d", "z"));
+    }
+
+    @Test
+    void reportsDependenciesBuildsAndVerdict() {
+        assertThat(server.client.getChange("b").dependencies()).containsExactly("a");
+        SessionId session = new SessionId("s");
+        server.service.applyCommand(new Command.OpenSession(session, "worker", 4));
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
+        assertThat(server.client.getQueueSummary().runningBuildCount()).isEqualTo(1);
+        assertThat(server.client.getClusterStatus().workers())
+                .containsExactly(new ClusterStatus.WorkerStatus("worker", 4, 1, false, false));
+
+        BuildId build = server.service
+                .readState((queue, planner) ->
+                        queue.getLedger().getSessionBuilds(session).get(0).getId())
+                .join();
+        server.service.applyCommand(new Command.FinishBuild(build, session, BuildReport.of(BuildResult.PASSED)));
+        ChangeDetail change = server.client.getChange("a");
+        assertThat(change.state()).isEqualTo(ChangeState.LANDED);
+        assertThat(change.verdict().build()).isEqualTo(build.toString());
+        assertThat(change.builds()).extracting(BuildDetail::result).containsExactly(BuildResult.PASSED);
+        assertErrorCode(ErrorCode.CHANGE_FINAL, () -> server.client.cancelChange("a"));
+        assertErrorCode(ErrorCode.NOT_FOUND, () -> server.client.getChange("unknown"));
+    }
+
+    @Test
+    void listsPendingThenFinalChangesAtEveryPageSize() {
+        server.client.cancelChange("a");
+        server.client.cancelChange("d");
+        for (int limit = 1; limit <= 5; limit++) {
+            assertThat(listIds(ChangeFilter.ALL, limit)).containsExactly("b", "c", "d", "a");
+            assertThat(listIds(new ChangeFilter(ChangeState.PENDING, null, null), limit))
+                    .containsExactly("b", "c");
+            assertThat(listIds(new ChangeFilter(ChangeState.CANCELLED, null, null), limit))
+                    .containsExactly("d", "a");
+            assertThat(listIds(new ChangeFilter(null, "alice", null), limit)).containsExactly("b", "d", "a");
+            assertThat(listIds(new ChangeFilter(null, null, "x"), limit)).containsExactly("b");
+        }
+    }
+
+    @Test
+    void pagesEventsFromCursor() {
+        EventPage first = server.client.getEvents(1, 3, Duration.ZERO);
+        assertThat(first.events())
+                .extracting(entry -> entry.event().findChangeId())
+                .containsExactly("a", "b", "c");
+        EventPage second = server.client.getEvents(first.nextCursor(), 3, Duration.ZERO);
+        assertThat(second.events())
+                .extracting(entry -> entry.event().findChangeId())
+                .containsExactly("d");
+        assertThat(server.client.getEvents(second.nextCursor(), 3, Duration.ofMillis(10)))
+                .isEqualTo(
+                        new EventPage(List.of(), server.client.getQueueSummary().eventCursor()));
+    }
+
+    @Test
+    void completesLongPollsOnVerdict() throws Exception {
+        assertThat(server.client.getChange("a", Duration.ofMillis(10)).state()).isEqualTo(ChangeState.PENDING);
+        long cursor = server.client.getQueueSummary().eventCursor();
+        int readCount = server.service.readCount.get();
+        Future<HttpResponse<String>> change = server.startGet("/v1/changes/a?wait_ms=25000");
+        Future<HttpResponse<String>> events = server.startGet("/v1/events?wait_ms=25000&cursor=" + cursor);
+        await().until(() -> server.service.readCount.get() >= readCount + 2);
+        server.client.cancelChange("a");
+        assertThat(change.get(20, TimeUnit.SECONDS).body()).contains("\"state\":\"cancelled\"");
+        assertThat(events.get(20, TimeUnit.SECONDS).body()).contains("change_cancelled");
+    }
+
+    @Test
+    void omitsSimulationFromResponses() {
+        server.client.cancelChange("a");
+        for (String path : List.of("/v1/changes", "/v1/changes/a", "/v1/changes/b", "/v1/events")) {
+            assertThat(server.sendGet(path).body()).contains("alice").doesNotContain("12345", "simulation");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/v1/changes?limit=0,limit",
+        "/v1/changes?state=done,state",
+        "/v1/changes?cursor=7,cursor",
+        "/v1/changes?status=pending,status",
+        "/v1/changes?state=landed&target=x,target",
+        "/v1/changes/a?wait_ms=x,wait_ms",
+        "/v1/events?cursor=999,cursor"
+    })
+    void namesInvalidQueryParameter(String path, String expectedField) throws IOException {
+        assertThat(parseError(server.sendGet(path)).field()).isEqualTo(expectedField);
+    }
+
+    private List<String> listIds(ChangeFilter filter, int limit) {
+        List<String> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            ChangePage page = server.client.listChanges(filter, cursor, limit);
+            assertThat(page.changes()).hasSizeLessThanOrEqualTo(limit);
+            page.changes().forEach(change -> ids.add(change.id()));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return ids;
+    }
+}

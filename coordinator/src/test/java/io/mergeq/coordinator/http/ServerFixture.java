@@ -1,0 +1,144 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SubmitRequest;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.Credentials;
+import io.mergeq.config.Limits;
+import io.mergeq.config.Role;
+import io.mergeq.config.Token;
+import io.mergeq.config.User;
+import io.mergeq.config.UserDirectory;
+import io.mergeq.core.Command;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** An HTTP server on a free loopback port. Its users are the administrator {@code admin} and two submitters. */
+final class ServerFixture implements AutoCloseable {
+    static final Limits LIMITS = new Limits(100_000, 50, 40);
+
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    final InMemoryQueueService service = new InMemoryQueueService();
+    final QueueClient client;
+
+    private final Map<String, Token> tokens =
+            Map.of("admin", Token.generate(), "alice", Token.generate(), "bob", Token.generate());
+    private final ClientConfig clientConfig;
+    private final HttpServer server;
+
+    ServerFixture() {
+        this(ClusterDefinition.createOnFreePorts(1, 10));
+    }
+
+    ServerFixture(ClusterDefinition cluster) {
+        CoordinatorConfig base = cluster.createCoordinatorConfig(0, Path.of("unused"));
+        List<User> users = tokens.entrySet().stream()
+                .map(entry -> new User(
+                        entry.getKey(),
+                        entry.getKey().equals("admin") ? Role.ADMINISTRATOR : Role.SUBMITTER,
+                        entry.getValue().computeHash()))
+                .toList();
+        Credentials credentials =
+                new Credentials(cluster.peerToken(), cluster.workerToken().computeHash(), UserDirectory.of(users));
+        service.applyCommand(new Command.InitializeQueue(cluster.budget()));
+        server = HttpServer.start(
+                new CoordinatorConfig(
+                        base.clusterId(),
+                        base.nodeId(),
+                        base.peers(),
+                        base.listenHost(),
+                        base.dataDirectory(),
+                        base.budget(),
+                        base.policy(),
+                        base.timings(),
+                        LIMITS,
+                        credentials,
+                        base.tls()),
+                service);
+        clientConfig = cluster.createClientConfig();
+        client = createClient("alice");
+    }
+
+    static SubmitRequest createRequest(String id, String... targets) {
+        return new SubmitRequest(id, null, null, List.of(targets), 0, null, SimulationSpec.of(12345, 0, List.of()));
+    }
+
+    static void assertErrorCode(ErrorCode expected, Runnable call) {
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(expected));
+    }
+
+    static ApiError parseError(HttpResponse<String> response) throws IOException {
+        ApiError error = ApiJson.MAPPER.readValue(response.body(), ApiError.class);
+        assertThat(response.statusCode()).isEqualTo(error.code().getHttpStatus());
+        return error;
+    }
+
+    QueueClient createClient(String user) {
+        return createClient(tokens.get(user));
+    }
+
+    QueueClient createClient(Token token) {
+        return new QueueClient(
+                new ClientConfig(clientConfig.urls(), token, clientConfig.tls()), Duration.ofSeconds(60));
+    }
+
+    HttpResponse<String> sendAnonymousGet(String path) {
+        return sendRequest(createBuilder(path)).join();
+    }
+
+    CompletableFuture<HttpResponse<String>> startGet(String path) {
+        return sendAuthenticated(createBuilder(path));
+    }
+
+    HttpResponse<String> sendGet(String path) {
+        return startGet(path).join();
+    }
+
+    /** Posts {@code json} with its single quotes replaced by double quotes. */
+    HttpResponse<String> sendPost(String path, String json) {
+        return sendPost(path, HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
+    }
+
+    HttpResponse<String> sendPost(String path, HttpRequest.BodyPublisher body) {
+        return sendAuthenticated(createBuilder(path).POST(body)).join();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private HttpRequest.Builder createBuilder(String path) {
+        return HttpRequest.newBuilder(clientConfig.urls().get(0).resolve(path));
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendAuthenticated(HttpRequest.Builder request) {
+        return sendRequest(
+                request.header("Authorization", "Bearer " + tokens.get("alice").value()));
+    }
+
+    private static CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest.Builder request) {
+        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}
