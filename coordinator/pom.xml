@@ -64,5 +64,10 @@
       <artifactId>rocksdbjni</artifactId>
       <version>8.8.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -21,9 +21,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code mergeq submit}. */
 @Command(
@@ -75,9 +73,6 @@ public final class SubmitCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output = new OutputOptions();
 
-    @Spec
-    private @Nullable CommandSpec spec;
-
     @Override
     public Integer call() {
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
@@ -100,7 +95,7 @@ public final class SubmitCommand implements Callable<Integer> {
             printer.printAcceptance(response);
             return ExitStatus.SUCCESS;
         }
-        PrintWriter errors = Objects.requireNonNull(spec).commandLine().getErr();
+        PrintWriter errors = output.getErrorWriter();
         errors.println(changeId + " accepted");
         ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(changeId);
         printer.printVerdict(change);

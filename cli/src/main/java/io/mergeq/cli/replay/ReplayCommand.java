@@ -12,15 +12,12 @@ import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code mergeq replay}. */
 @Command(
@@ -55,9 +52,6 @@ public final class ReplayCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output = new OutputOptions();
 
-    @Spec
-    private @Nullable CommandSpec spec;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         OptionChecks.checkRange("--speedup", speedup, MIN_SPEEDUP, MAX_SPEEDUP);
@@ -73,7 +67,7 @@ public final class ReplayCommand implements Callable<Integer> {
                         new QueueClient(config, Replay.RETRY_TIMEOUT),
                         workload,
                         new ReplayOptions(speedup, eventsFile, historyFile),
-                        Objects.requireNonNull(spec).commandLine().getErr())
+                        output.getErrorWriter())
                 .run();
         if (output.isJson()) {
             output.printJson(result);

@@ -55,6 +55,11 @@ final class ApiRouter {
             } else {
                 Responses.writeJson(context, result);
             }
+        } catch (ApiException e) {
+            if (e.getCode() != ErrorCode.REQUEST_TOO_LARGE) {
+                throw e;
+            }
+            Responses.writeFailureAndDiscardBody(e, context);
         } finally {
             requestPermits.release();
         }

@@ -15,6 +15,8 @@ import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import io.javalin.http.Context;
 import io.mergeq.api.ApiError;
@@ -25,6 +27,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.JsonErrors;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 
 /** Parses request bodies strictly: an unknown, repeated or mistyped field is an error that names it. */
 final class RequestBodyReader {
@@ -56,7 +59,7 @@ final class RequestBodyReader {
             if (!document.isObject()) {
                 throw createDocumentError();
             }
-            return MAPPER.treeToValue(document, type);
+            return convertDocument(document, type);
         } catch (JsonMappingException e) {
             throw convertMappingError(e);
         } catch (JsonProcessingException e) {
@@ -68,6 +71,33 @@ final class RequestBodyReader {
         } catch (IOException e) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + e.getMessage());
         }
+    }
+
+    private static <T> T convertDocument(JsonNode document, Class<T> type) throws JsonProcessingException {
+        try {
+            return MAPPER.treeToValue(document, type);
+        } catch (ValueInstantiationException e) {
+            // Jackson calls a constructor before it reports unknown fields, so a misspelled field would appear missing.
+            checkFieldNames(document, e);
+            throw e;
+        }
+    }
+
+    private static void checkFieldNames(JsonNode document, ValueInstantiationException error) {
+        JsonNode object = document;
+        for (JsonMappingException.Reference step : error.getPath()) {
+            object = step.getFieldName() == null ? object.path(step.getIndex()) : object.path(step.getFieldName());
+        }
+        List<String> knownNames =
+                MAPPER.getDeserializationConfig().introspect(error.getType()).findProperties().stream()
+                        .map(BeanPropertyDefinition::getName)
+                        .toList();
+        String path = JsonErrors.formatPath(error);
+        object.fieldNames().forEachRemaining(name -> {
+            if (!knownNames.contains(name)) {
+                throw createUnknownFieldError(path.isEmpty() ? name : path + "." + name);
+            }
+        });
     }
 
     private byte[] readBytes(Context context) throws IOException {
@@ -89,7 +119,7 @@ final class RequestBodyReader {
         } else if (path.isEmpty()) {
             return createDocumentError();
         } else if (error instanceof UnrecognizedPropertyException) {
-            return ApiException.forField(path, "is not a known field");
+            return createUnknownFieldError(path);
         } else if (error instanceof MismatchedInputException mismatch) {
             return ApiException.forField(path, "must be " + JsonErrors.describeType(mismatch.getTargetType()));
         } else if (error.getCause() instanceof IllegalArgumentException cause) {
@@ -103,6 +133,10 @@ final class RequestBodyReader {
     static ApiException convertFieldError(String pathPrefix, IllegalArgumentException error) {
         String message = pathPrefix + error.getMessage();
         return new ApiException(new ApiError(ErrorCode.INVALID_REQUEST, message, message.split(" ", 2)[0], null));
+    }
+
+    private static ApiException createUnknownFieldError(String path) {
+        return ApiException.forField(path, "is not a known field");
     }
 
     private static ApiException createDocumentError() {

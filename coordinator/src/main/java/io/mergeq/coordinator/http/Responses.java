@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.io.ByteStreams;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -8,7 +9,10 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** Writes JSON bodies, and maps every failure to an {@link ApiError}. */
 final class Responses {
     private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
+
+    private static final long MAX_DISCARDED_BYTES = 64L << 20;
 
     private Responses() {}
 
@@ -36,6 +42,24 @@ final class Responses {
             context.header("WWW-Authenticate", "Bearer");
         }
         writeJson(context.status(error.code().getHttpStatus()), error);
+    }
+
+    /**
+     * Sends {@code failure} at once, then reads the rest of the request. Closing the connection instead would fail the
+     * write of a client that reads only after writing, which would then never see the response.
+     */
+    static void writeFailureAndDiscardBody(ApiException failure, Context context) {
+        writeFailure(failure, context);
+        try {
+            byte[] body = Objects.requireNonNull(context.resultInputStream()).readAllBytes();
+            InputStream request = context.req().getInputStream();
+            context.res().setContentLength(body.length);
+            context.res().getOutputStream().write(body);
+            context.res().flushBuffer();
+            ByteStreams.exhaust(ByteStreams.limit(request, MAX_DISCARDED_BYTES));
+        } catch (IOException e) {
+            LOG.debug("The client closed the connection before the end of its request", e);
+        }
     }
 
     private static ApiException convertFailure(Throwable failure, Context context) {

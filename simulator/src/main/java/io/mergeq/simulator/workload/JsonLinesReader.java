@@ -3,6 +3,7 @@ package io.mergeq.simulator.workload;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import io.mergeq.api.JsonErrors;
 import io.mergeq.config.ConfigException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,9 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a UTF-8 JSON Lines file, which is gzip-compressed if its name ends in {@code .gz}. Blank lines are skipped. */
 public final class JsonLinesReader {
@@ -70,28 +69,14 @@ public final class JsonLinesReader {
         if (!(exception instanceof JsonMappingException mapping)) {
             return "invalid JSON: " + exception.getOriginalMessage();
         }
-        String field = mapping.getPath().stream()
-                .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
-                .collect(Collectors.joining())
-                .replaceFirst("^\\.", "");
+        String field = JsonErrors.formatPath(mapping);
         if (exception.getCause() instanceof IllegalArgumentException cause) {
             return (field.isEmpty() ? "" : field + ".") + cause.getMessage();
         } else if (exception instanceof MismatchedInputException mismatch) {
             return field.isEmpty()
                     ? "each line must hold only one JSON object"
-                    : field + " must be " + describeType(mismatch.getTargetType());
+                    : field + " must be " + JsonErrors.describeType(mismatch.getTargetType());
         }
         return "invalid JSON in " + field + ": " + exception.getOriginalMessage();
-    }
-
-    private static String describeType(@Nullable Class<?> type) {
-        return switch (type == null ? "" : type.getSimpleName()) {
-            case "String" -> "a string";
-            case "Double", "double" -> "a number";
-            case "Integer", "int", "Long", "long" -> "an integer";
-            case "Boolean", "boolean" -> "true or false";
-            case "List", "ArrayList" -> "an array";
-            default -> "an object";
-        };
     }
 }
