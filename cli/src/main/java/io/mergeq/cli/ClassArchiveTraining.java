@@ -2,6 +2,9 @@ package io.mergeq.cli;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.Token;
@@ -22,7 +25,7 @@ import java.util.stream.Stream;
  * commands run against a server in this process that refuses every request.
  */
 public final class ClassArchiveTraining {
-    private static final String REFUSAL = "{\"error\":{\"code\":\"not_found\",\"message\":\"training\"}}";
+    private static final String REFUSAL = ApiJson.formatJson(new ApiError(ErrorCode.NOT_FOUND, "training", null, null));
     private static final List<List<String>> COMMANDS = List.of(
             List.of("status", "change"),
             List.of("list", "--json"),

@@ -112,7 +112,7 @@ final class ResponsePrinter {
 
     private void printResponse(Object response, Consumer<PrintWriter> textPrinter) {
         if (output.isJson()) {
-            output.getWriter().println(ApiJson.formatJson(response));
+            output.getWriter().println(TerminalText.sanitizeJson(ApiJson.formatJson(response)));
         } else {
             textPrinter.accept(output.getWriter());
         }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         abbreviateSynopsis = true)
 public final class SubmitCommand implements Callable<Integer> {
+    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
     private static final int GENERATED_ID_DIGITS = 14;
 
     @Option(
@@ -75,6 +77,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        checkArgumentEncoding();
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
         List<String> targetNames = targets.stream().map(String::strip).toList();
         if (targetNames.isEmpty() || targetNames.contains("")) {
@@ -100,6 +103,16 @@ public final class SubmitCommand implements Callable<Integer> {
         ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(changeId);
         printer.printVerdict(change);
         return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+    }
+
+    /** The JVM replaces the bytes of an argument that it cannot decode, which would make distinct ids or targets equal. */
+    private void checkArgumentEncoding() {
+        if (Stream.concat(Stream.of(id, title, author, parent), targets.stream())
+                .anyMatch(text -> text != null && text.contains(REPLACEMENT_CHARACTER))) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "an argument is not valid in the locale's encoding; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+        }
     }
 
     private static SubmitResponse submitChange(QueueClient client, SubmitRequest request) {

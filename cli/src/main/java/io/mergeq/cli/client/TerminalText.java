@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,14 @@ public final class TerminalText {
     /** Replaces control characters with spaces, so that {@code text} cannot drive the terminal. */
     public static String sanitizeText(String text) {
         return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
+    }
+
+    /** Escapes the control characters that JSON allows in strings (U+007F to U+009F). {@code json} is one line. */
+    static String sanitizeJson(String json) {
+        return CONTROL_CHARACTER
+                .matcher(json)
+                .replaceAll(match ->
+                        "\\\\u" + HexFormat.of().toHexDigits(match.group().charAt(0)));
     }
 
     /** Formats a duration in its two largest units, such as {@code 12m5s}. A negative one is formatted as zero. */

@@ -17,6 +17,7 @@ class ClientUsageTest {
             submit --targets a --failure-probability 2 | --failure-probability must be between 0 and 1
             submit --targets a --flake-probability NaN | --flake-probability must be between 0 and 1
             submit --targets a --id .. | id must not be
+            submit --targets \uFFFD | UTF-8 locale
             list --limit 0 | --limit must be between
             list --state done | --state
             cancel | ID
@@ -33,6 +34,7 @@ class ClientUsageTest {
 
     @Test
     void replacesTerminalControlCharacters() {
+        assertThat(TerminalText.sanitizeJson("\"a\u009b\"")).isEqualTo("\"a\\u009b\"");
         assertThat(TerminalText.sanitizeText("a\033[2Jb\u009b\n变")).isEqualTo("a [2Jb  变");
     }
 }
