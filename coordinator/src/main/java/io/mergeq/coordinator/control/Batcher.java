@@ -27,16 +27,11 @@ final class Batcher<T> {
     void addItem(T item, long weight) {
         items.add(item);
         totalWeight += weight;
-        scheduleFlush();
-        if (totalWeight >= maxWeight) {
-            flushBatch();
-        }
-    }
-
-    /** Ensures that a batch follows, even an empty one. */
-    void scheduleFlush() {
         if (timer == null) {
             timer = loop.scheduleTask(delayMs, this::flushBatch);
+        }
+        if (totalWeight >= maxWeight) {
+            flushBatch();
         }
     }
 

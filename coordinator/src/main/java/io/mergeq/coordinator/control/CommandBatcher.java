@@ -36,11 +36,6 @@ final class CommandBatcher implements CommandExecutor {
         return request.result();
     }
 
-    /** Ensures that a batch follows, even an empty one. */
-    void scheduleBatch() {
-        batcher.scheduleFlush();
-    }
-
     private void executeBatch(List<Request> batch) {
         loop.handleCompletion(
                 batchExecutor.apply(batch.stream().map(Request::command).toList()),

@@ -52,10 +52,6 @@ final class LeaderTerm implements LeaderService {
     void observeEvent(QueueEvent event) {
         leases.observeEvent(event);
         planning.requestRound();
-        if (event instanceof QueueEvent.BuildFunded || event instanceof QueueEvent.BuildCancelRequested) {
-            // Followers dispatch this event, and learn that it is committed only from the next entry or Raft heartbeat.
-            commands.scheduleBatch();
-        }
     }
 
     @Override
