@@ -1,6 +1,7 @@
 package io.mergeq.cli;
 
 import io.mergeq.api.ApiException;
+import io.mergeq.cli.client.TerminalText;
 import io.mergeq.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,7 +33,7 @@ final class ErrorHandler implements CommandLine.IParameterExceptionHandler, Comm
     public int handleExecutionException(Exception exception, CommandLine command, CommandLine.ParseResult parseResult) {
         CommandException failure = classifyException(exception);
         command.getOut().flush();
-        command.getErr().println("mergeq: " + failure.getMessage());
+        command.getErr().println("mergeq: " + TerminalText.sanitizeText(String.valueOf(failure.getMessage())));
         if (System.getenv("MERGEQ_DEBUG") != null) {
             exception.printStackTrace(command.getErr());
         }

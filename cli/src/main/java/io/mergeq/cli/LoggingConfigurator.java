@@ -8,7 +8,6 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
-import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
@@ -53,11 +52,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         RollingFileAppender<ILoggingEvent> appender = new RollingFileAppender<>();
         appender.setFile(file.toString());
 
-        FixedWindowRollingPolicy rotation = new FixedWindowRollingPolicy();
+        NumberedRollingPolicy rotation = new NumberedRollingPolicy(file, ROTATED_FILE_COUNT);
         rotation.setContext(loggers);
         rotation.setParent(appender);
-        rotation.setFileNamePattern(file + ".%i");
-        rotation.setMaxIndex(ROTATED_FILE_COUNT);
         rotation.start();
         appender.setRollingPolicy(rotation);
 

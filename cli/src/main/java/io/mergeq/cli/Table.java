@@ -1,16 +1,15 @@
 package io.mergeq.cli;
 
+import io.mergeq.cli.client.TerminalText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A text table with left-aligned columns. */
 public final class Table {
     private static final String COLUMN_SEPARATOR = "  ";
-    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] columnWidths;
@@ -27,9 +26,7 @@ public final class Table {
         }
         List<String> row = new ArrayList<>();
         for (int column = 0; column < cells.length; column++) {
-            String text = CONTROL_CHARACTER
-                    .matcher(Objects.toString(cells[column], "-"))
-                    .replaceAll(" ");
+            String text = TerminalText.sanitizeText(Objects.toString(cells[column], "-"));
             columnWidths[column] = Math.max(columnWidths[column], text.length());
             row.add(text);
         }

@@ -23,6 +23,16 @@ class MainTest {
     }
 
     @Test
+    void acceptsFlagsThatModelTransformersAdd(@TempDir Path directory) {
+        Path file = directory.resolve("workload.jsonl");
+
+        runCommand("workload", "generate", "peak", "--hours=0.01", "--output", file)
+                .assertSuccess();
+
+        assertThat(file).isNotEmptyFile();
+    }
+
+    @Test
     void suggestsCommandForMisspelledName() {
         assertThat(runCommand("clustr").assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
                 .contains("mergeq cluster");

@@ -54,16 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ReplayResult result = runWorkload(generateWorkload());
-        if (output.isJson()) {
-            output.printJson(result);
-        } else {
-            ReplayPrinter.printResult(result, output.getWriter());
-        }
-        if (result.check().violation() != null) {
-            throw new CommandException(
-                    ExitStatus.NEGATIVE_RESULT, result.check().violation().toString());
-        }
-        return ExitStatus.SUCCESS;
+        return ReplayPrinter.reportResult(result, output);
     }
 
     private Workload generateWorkload() {

@@ -69,16 +69,7 @@ public final class ReplayCommand implements Callable<Integer> {
                         new ReplayOptions(speedup, eventsFile, historyFile),
                         output.getErrorWriter())
                 .run();
-        if (output.isJson()) {
-            output.printJson(result);
-        } else {
-            ReplayPrinter.printResult(result, output.getWriter());
-        }
-        if (result.check().violation() != null) {
-            throw new CommandException(
-                    ExitStatus.NEGATIVE_RESULT, result.check().violation().toString());
-        }
-        return ExitStatus.SUCCESS;
+        return ReplayPrinter.reportResult(result, output);
     }
 
     private static void checkDistinctFiles(String name, @Nullable Path file, String otherName, @Nullable Path otherFile)

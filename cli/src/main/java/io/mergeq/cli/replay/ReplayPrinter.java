@@ -1,17 +1,34 @@
 package io.mergeq.cli.replay;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.simulator.metrics.Metrics;
 import java.io.PrintWriter;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Prints the result of a replay as text. */
+/** Prints the result of a replay. */
 public final class ReplayPrinter {
     private ReplayPrinter() {}
 
-    public static void printResult(ReplayResult result, PrintWriter writer) {
+    /** Prints {@code result} and returns the exit status. A violation is thrown as a {@link CommandException}. */
+    public static int reportResult(ReplayResult result, OutputOptions output) {
+        if (output.isJson()) {
+            output.printJson(result);
+        } else {
+            printText(result, output.getWriter());
+        }
+        if (result.check().violation() != null) {
+            throw new CommandException(
+                    ExitStatus.NEGATIVE_RESULT, result.check().violation().toString());
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void printText(ReplayResult result, PrintWriter writer) {
         Table fields = new Table(
                 "Workload",
                 formatText("%s, budget %d, replayed in %.1f s", result.workload(), result.budget(), result.elapsedS()));
