@@ -19,6 +19,7 @@
     <module>coordinator</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>
