@@ -12,6 +12,7 @@
     <module>core</module>
     <module>planner</module>
     <module>config</module>
+    <module>git</module>
     <module>protocol</module>
     <module>replication</module>
     <module>api</module>

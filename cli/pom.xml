@@ -13,6 +13,13 @@
   <dependencies>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-git</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-api</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,18 @@
   <dependencies>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-git</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-git</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that an executor needs to run a build. It is derived from committed state, so it can be resent.
@@ -9,6 +10,7 @@ import java.util.Set;
  * @param changes what to apply on top of the mainline, in queue order: the dependencies assumed to land, their stack
  *     ancestors that were pending at funding, and last the head
  * @param landedReferences the {@link Payload#references} of {@code changes} that were on the mainline at funding
+ * @param mainlineCommit the mainline's tip at funding, or null without a repository
  */
 public record BuildRequest(
         BuildId id,
@@ -16,7 +18,8 @@ public record BuildRequest(
         int ordinal,
         List<String> targets,
         List<TreeChange> changes,
-        Set<ChangeId> landedReferences) {
+        Set<ChangeId> landedReferences,
+        @Nullable String mainlineCommit) {
     /** One change in a build's tree. */
     public record TreeChange(ChangeId id, Payload payload) {}
 
@@ -24,6 +27,17 @@ public record BuildRequest(
         targets = List.copyOf(targets);
         changes = List.copyOf(changes);
         landedReferences = Set.copyOf(landedReferences);
+    }
+
+    /** Creates a request of a queue without a repository. */
+    public BuildRequest(
+            BuildId id,
+            BuildKind kind,
+            int ordinal,
+            List<String> targets,
+            List<TreeChange> changes,
+            Set<ChangeId> landedReferences) {
+        this(id, kind, ordinal, targets, changes, landedReferences, null);
     }
 
     public TreeChange head() {

@@ -32,7 +32,8 @@ final class BuildRequestFactory {
                 spec.ordinal(),
                 build.getHead().getSpec().targets(),
                 List.copyOf(changesBySequence.values()),
-                landedReferences);
+                landedReferences,
+                spec.mainlineCommit());
     }
 
     private void addWithAncestors(

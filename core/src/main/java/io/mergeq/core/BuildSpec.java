@@ -1,6 +1,7 @@
 package io.mergeq.core;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is fixed when a build is funded.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param assumesLanded the dependencies in the build's tree, in queue order; for a probe, the pending stack ancestors
  * @param assumesNotLanded the other unresolved dependencies, in queue order; empty for a probe
  * @param mainlineLength the number of changes that had landed at funding
+ * @param mainlineCommit the mainline's tip at funding, or null without a repository
  */
 public record BuildSpec(
         BuildId id,
@@ -20,9 +22,36 @@ public record BuildSpec(
         long mainlineLength,
         SessionId session,
         String workerName,
-        long fundedAtMs) {
+        long fundedAtMs,
+        @Nullable String mainlineCommit) {
     public BuildSpec {
         assumesLanded = List.copyOf(assumesLanded);
         assumesNotLanded = List.copyOf(assumesNotLanded);
+    }
+
+    /** Creates a build of a queue without a repository. */
+    public BuildSpec(
+            BuildId id,
+            ChangeId head,
+            BuildKind kind,
+            int ordinal,
+            List<ChangeId> assumesLanded,
+            List<ChangeId> assumesNotLanded,
+            long mainlineLength,
+            SessionId session,
+            String workerName,
+            long fundedAtMs) {
+        this(
+                id,
+                head,
+                kind,
+                ordinal,
+                assumesLanded,
+                assumesNotLanded,
+                mainlineLength,
+                session,
+                workerName,
+                fundedAtMs,
+                null);
     }
 }

@@ -7,5 +7,11 @@ public enum FailureReason {
     /** The stack parent failed or was cancelled. */
     PARENT_NOT_LANDED,
     /** Its builds were lost repeatedly, on distinct workers, while other builds completed. */
-    BUILDS_LOST
+    BUILDS_LOST,
+    /** It has a textual conflict with the mainline. */
+    MERGE_CONFLICT,
+    /** Applying it to the mainline modifies no file. */
+    EMPTY_DIFF,
+    /** The remote rejected its commit. */
+    PUSH_REJECTED
 }

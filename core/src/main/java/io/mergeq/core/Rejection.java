@@ -16,6 +16,8 @@ public record Rejection(Reason reason, String message) {
         NO_FREE_SLOT,
         INVALID_PATH,
         DUPLICATE_BUILD,
-        INSUFFICIENT_EVIDENCE
+        INSUFFICIENT_EVIDENCE,
+        CHANGE_LANDING,
+        STALE_MAINLINE
     }
 }

@@ -71,6 +71,9 @@ public final class CoordinatorMessageCodec {
                         .setId(change.id().value())
                         .setPayload(ChangeCodec.encodePayload(change.payload())));
         request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
+        if (request.mainlineCommit() != null) {
+            builder.setMainlineCommit(request.mainlineCommit());
+        }
         return builder.build();
     }
 
@@ -84,6 +87,7 @@ public final class CoordinatorMessageCodec {
                         .map(change -> new BuildRequest.TreeChange(
                                 new ChangeId(change.getId()), ChangeCodec.decodePayload(change.getPayload())))
                         .toList(),
-                message.getLandedReferencesList().stream().map(ChangeId::new).collect(Collectors.toSet()));
+                message.getLandedReferencesList().stream().map(ChangeId::new).collect(Collectors.toSet()),
+                message.hasMainlineCommit() ? message.getMainlineCommit() : null);
     }
 }

@@ -33,7 +33,7 @@ public final class BuildCodec {
     }
 
     static TypesProto.BuildSpec encodeSpec(BuildSpec spec) {
-        return TypesProto.BuildSpec.newBuilder()
+        var message = TypesProto.BuildSpec.newBuilder()
                 .setId(spec.id().value())
                 .setHead(spec.head().value())
                 .setKind(EnumCodec.convertEnum(spec.kind(), TypesProto.BuildKind.class))
@@ -43,8 +43,11 @@ public final class BuildCodec {
                 .setMainlineLength(spec.mainlineLength())
                 .setSession(spec.session().value())
                 .setWorkerName(spec.workerName())
-                .setFundedAtMs(spec.fundedAtMs())
-                .build();
+                .setFundedAtMs(spec.fundedAtMs());
+        if (spec.mainlineCommit() != null) {
+            message.setMainlineCommit(spec.mainlineCommit());
+        }
+        return message.build();
     }
 
     static BuildSpec decodeSpec(TypesProto.BuildSpec message) {
@@ -58,7 +61,8 @@ public final class BuildCodec {
                 message.getMainlineLength(),
                 new SessionId(message.getSession()),
                 message.getWorkerName(),
-                message.getFundedAtMs());
+                message.getFundedAtMs(),
+                message.hasMainlineCommit() ? message.getMainlineCommit() : null);
     }
 
     static List<TypesProto.BuildRecord> encodeRecords(List<BuildRecord> records) {

@@ -1,0 +1,115 @@
+package io.mergeq.git;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Runs the git program in one directory, with a timeout, in the C locale, and without a shell or prompts. Instances are
+ * immutable and thread-safe. Interrupting the calling thread ends the command.
+ *
+ * <p>The JVM encodes arguments in its own locale, so users' text belongs on standard input, which is always UTF-8.
+ */
+public final class Git {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+    private static final Pattern URL_CREDENTIALS = Pattern.compile("://[^/\\s]*@");
+
+    /** The inherited variables that say how to reach a remote. Every other {@code GIT_} variable is removed. */
+    private static final Pattern TRANSPORT_VARIABLE = Pattern.compile("GIT_(SSH|SSL|PROXY|HTTP|ASKPASS|CONFIG_).*");
+
+    private static final List<String> FIXED_OPTIONS = List.of(
+            "--literal-pathspecs",
+            "--no-replace-objects",
+            "-c",
+            "core.hooksPath=/dev/null",
+            "-c",
+            "core.attributesFile=/dev/null",
+            "-c",
+            "core.excludesFile=/dev/null",
+            "-c",
+            "protocol.version=2");
+
+    private final Path directory;
+    private final Duration timeout;
+    private final Map<String, String> environment;
+    private final boolean readsUserConfig;
+
+    /** Creates a runner that ignores the system's and the user's git configuration. */
+    public Git(Path directory) {
+        this(directory, DEFAULT_TIMEOUT, Map.of(), false);
+    }
+
+    private Git(Path directory, Duration timeout, Map<String, String> environment, boolean readsUserConfig) {
+        this.directory = directory;
+        this.timeout = timeout;
+        this.environment = environment;
+        this.readsUserConfig = readsUserConfig;
+    }
+
+    /** Returns {@code text} with the user name and password of each URL replaced. */
+    public static String redactCredentials(String text) {
+        return URL_CREDENTIALS.matcher(text).replaceAll("://***@");
+    }
+
+    public Git withTimeout(Duration newTimeout) {
+        return new Git(directory, newTimeout, environment, readsUserConfig);
+    }
+
+    public Git withVariable(String name, String value) {
+        Map<String, String> extended = new HashMap<>(environment);
+        extended.put(name, value);
+        return new Git(directory, timeout, extended, readsUserConfig);
+    }
+
+    /** Returns a runner that reads the user's configuration, for its credential helpers, proxies and SSH settings. */
+    Git withUserConfig() {
+        return new Git(directory, timeout, environment, true);
+    }
+
+    /** Runs git, and throws unless it exits with status 0. */
+    public GitResult runCommand(String... arguments) throws GitException {
+        return runWithInput("", arguments);
+    }
+
+    /** Runs git with {@code input} on standard input, and throws unless it exits with status 0. */
+    public GitResult runWithInput(String input, String... arguments) throws GitException {
+        return runUnchecked(input, List.of(arguments)).requireSuccess();
+    }
+
+    /** Runs git with {@code input} on standard input, and returns its result whatever its exit status. */
+    public GitResult runUnchecked(String input, List<String> arguments) throws GitException {
+        List<String> command = new ArrayList<>(List.of("git"));
+        command.addAll(FIXED_OPTIONS);
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+        configureEnvironment(builder.environment());
+        return GitProcess.runProcess(builder, arguments.get(0), input, timeout);
+    }
+
+    private void configureEnvironment(Map<String, String> variables) {
+        variables
+                .keySet()
+                .removeIf(name -> name.startsWith("GIT_")
+                        && !name.equals("GIT_EXEC_PATH")
+                        && !(readsUserConfig && TRANSPORT_VARIABLE.matcher(name).matches()));
+        if (!readsUserConfig) {
+            variables.put("GIT_CONFIG_GLOBAL", "/dev/null");
+            variables.put("GIT_CONFIG_NOSYSTEM", "1");
+        }
+        variables.put("GIT_ATTR_NOSYSTEM", "1");
+        // A damaged repository must not make git continue in a repository that contains its directory.
+        variables.put(
+                "GIT_CEILING_DIRECTORIES",
+                directory.toAbsolutePath().resolve("..").normalize().toString());
+        variables.put("LC_ALL", "C");
+        variables.put("GIT_TERMINAL_PROMPT", "0");
+        variables.put("GCM_INTERACTIVE", "never");
+        variables.put("SSH_ASKPASS", "false");
+        variables.put("SSH_ASKPASS_REQUIRE", "force");
+        variables.putAll(environment);
+    }
+}
