@@ -3,6 +3,8 @@ package io.mergeq.cli;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.Values;
 import io.mergeq.planner.Policy;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -58,6 +60,24 @@ public final class Converters {
     public static final class PolicyName extends ParsingConverter<String> {
         PolicyName() {
             super(Converters::parsePolicyName);
+        }
+    }
+
+    public static final class PositiveDuration extends ParsingConverter<Duration> {
+        PositiveDuration() {
+            super(Values::parseDuration);
+        }
+    }
+
+    public static final class ShellCommand extends ParsingConverter<String> {
+        ShellCommand() {
+            super(Values::parseCommand);
+        }
+    }
+
+    public static final class RepositoryUrl extends ParsingConverter<String> {
+        RepositoryUrl() {
+            super(text -> Values.parseRepositoryUrl(text, Path.of("")));
         }
     }
 }

@@ -23,7 +23,9 @@ public record ClusterDefinition(
         Token peerToken,
         Token workerToken,
         Token administratorToken,
-        List<ServerTls> serverTls) {
+        List<ServerTls> serverTls,
+        Optional<RepositoryConfig> repository,
+        Optional<BuildConfig> build) {
     public static final String ADMINISTRATOR_NAME = "admin";
     public static final int PORTS_PER_COORDINATOR = 2;
 
@@ -51,7 +53,9 @@ public record ClusterDefinition(
                 Token.generate(),
                 Token.generate(),
                 Token.generate(),
-                List.of());
+                List.of(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     public static ClusterDefinition createOnFreePorts(int coordinatorCount, int budget) {
@@ -71,7 +75,31 @@ public record ClusterDefinition(
                     directory.resolve(peer.id()), peer.grpcAddress().host()));
         }
         return new ClusterDefinition(
-                clusterId, peers, budget, policy, peerToken, workerToken, administratorToken, List.copyOf(issued));
+                clusterId,
+                peers,
+                budget,
+                policy,
+                peerToken,
+                workerToken,
+                administratorToken,
+                List.copyOf(issued),
+                repository,
+                build);
+    }
+
+    /** Returns this cluster with real builds and landings instead of simulated ones. */
+    public ClusterDefinition withRepository(RepositoryConfig repository, BuildConfig build) {
+        return new ClusterDefinition(
+                clusterId,
+                peers,
+                budget,
+                policy,
+                peerToken,
+                workerToken,
+                administratorToken,
+                serverTls,
+                Optional.of(repository),
+                Optional.of(build));
     }
 
     /** Returns the configuration of the peer at the zero-based {@code index}. */
@@ -90,7 +118,8 @@ public record ClusterDefinition(
                 Timings.DEFAULT,
                 Limits.DEFAULT,
                 new Credentials(peerToken, workerToken.computeHash(), UserDirectory.of(List.of(administrator))),
-                serverTls.isEmpty() ? Optional.empty() : Optional.of(serverTls.get(index)));
+                serverTls.isEmpty() ? Optional.empty() : Optional.of(serverTls.get(index)),
+                repository);
     }
 
     public WorkerConfig createWorkerConfig(String name, int slots, Path dataDirectory) {
@@ -101,7 +130,8 @@ public record ClusterDefinition(
                 peers.stream().map(Peer::grpcAddress).toList(),
                 dataDirectory,
                 workerToken,
-                findClientTls());
+                findClientTls(),
+                build);
     }
 
     /** Returns the configuration of the user {@value #ADMINISTRATOR_NAME}. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param budget the build budget of a new cluster; afterwards the budget is replicated state
  * @param policy the name of the planning policy; empty selects the default policy
  * @param tls if present, both HTTP and gRPC use TLS
+ * @param repository the repository to land on; empty for a cluster with simulated builds
  */
 public record CoordinatorConfig(
         String clusterId,
@@ -29,7 +30,8 @@ public record CoordinatorConfig(
         Timings timings,
         Limits limits,
         Credentials credentials,
-        Optional<ServerTls> tls) {
+        Optional<ServerTls> tls,
+        Optional<RepositoryConfig> repository) {
     public static final int DEFAULT_BUDGET = 800;
 
     /** The supported numbers of coordinators. */
@@ -62,7 +64,8 @@ public record CoordinatorConfig(
                 section.findSection("timings", Timings::read).orElse(Timings.DEFAULT),
                 section.findSection("limits", Limits::read).orElse(Limits.DEFAULT),
                 section.requireSection("credentials", Credentials::read),
-                section.findSection("tls", ServerTls::read));
+                section.findSection("tls", ServerTls::read),
+                section.findSection("repository", RepositoryConfig::read));
         config.validate(section);
         return config;
     }
@@ -107,6 +110,7 @@ public record CoordinatorConfig(
                 .put("limits", limits.toYaml())
                 .put("credentials", credentials.toYaml(usersFile))
                 .putIfPresent("tls", tls.map(ServerTls::toYaml))
+                .putIfPresent("repository", repository.map(RepositoryConfig::toYaml))
                 .write(file);
     }
 
@@ -123,16 +127,49 @@ public record CoordinatorConfig(
 
     public CoordinatorConfig withDataDirectory(Path dataDirectory) {
         return new CoordinatorConfig(
-                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+                clusterId,
+                nodeId,
+                peers,
+                listenHost,
+                dataDirectory,
+                budget,
+                policy,
+                timings,
+                limits,
+                credentials,
+                tls,
+                repository);
     }
 
     public CoordinatorConfig withTimings(Timings timings) {
         return new CoordinatorConfig(
-                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+                clusterId,
+                nodeId,
+                peers,
+                listenHost,
+                dataDirectory,
+                budget,
+                policy,
+                timings,
+                limits,
+                credentials,
+                tls,
+                repository);
     }
 
     public CoordinatorConfig withLimits(Limits limits) {
         return new CoordinatorConfig(
-                clusterId, nodeId, peers, listenHost, dataDirectory, budget, policy, timings, limits, credentials, tls);
+                clusterId,
+                nodeId,
+                peers,
+                listenHost,
+                dataDirectory,
+                budget,
+                policy,
+                timings,
+                limits,
+                credentials,
+                tls,
+                repository);
     }
 }

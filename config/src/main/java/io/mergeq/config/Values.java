@@ -1,5 +1,6 @@
 package io.mergeq.config;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,6 +10,7 @@ public final class Values {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
     private static final Pattern COUNT = Pattern.compile("\\d{1,9}");
     private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,8})(ms|s|m|h)");
+    private static final Pattern GIT_URL = Pattern.compile("[^/]+:");
 
     private Values() {}
 
@@ -44,7 +46,25 @@ public final class Values {
         };
     }
 
-    static String formatDuration(Duration duration) {
+    /** Parses a git URL, or a path that is resolved against {@code directory}. As in git, a URL has a colon before any slash. */
+    public static String parseRepositoryUrl(String text, Path directory) {
+        if (text.isBlank() || text.startsWith("-")) {
+            throw new IllegalArgumentException("must be a git URL or a path, but was '" + text + "'");
+        }
+        return GIT_URL.matcher(text).lookingAt()
+                ? text
+                : directory.toAbsolutePath().resolve(text).normalize().toString();
+    }
+
+    /** Parses a shell command. A blank one would always succeed. */
+    public static String parseCommand(String text) {
+        if (text.isBlank()) {
+            throw new IllegalArgumentException("must not be blank");
+        }
+        return text;
+    }
+
+    public static String formatDuration(Duration duration) {
         return duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
     }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param name unique among the cluster's workers
  * @param slots the maximum number of builds that this worker runs at once
  * @param coordinators the gRPC address of every coordinator
+ * @param build how to run real builds; empty for a worker that simulates them
  */
 public record WorkerConfig(
         String clusterId,
@@ -21,7 +22,8 @@ public record WorkerConfig(
         List<HostPort> coordinators,
         Path dataDirectory,
         Token token,
-        Optional<ClientTls> tls) {
+        Optional<ClientTls> tls,
+        Optional<BuildConfig> build) {
     private static final String FORMAT = "mergeq-worker/1";
 
     public WorkerConfig {
@@ -46,7 +48,8 @@ public record WorkerConfig(
                 section.requireList("coordinators", HostPort::parse),
                 section.requirePath("data_directory"),
                 section.require("token", Token::parse),
-                section.findSection("tls", ClientTls::read));
+                section.findSection("tls", ClientTls::read),
+                section.findSection("build", BuildConfig::read));
         if (config.tls.isEmpty()) {
             PlaintextCheck.requireLoopback(section, config.coordinators.stream().map(HostPort::host));
         }
@@ -80,18 +83,19 @@ public record WorkerConfig(
                 .put("coordinators", coordinators)
                 .put("data_directory", dataDirectory)
                 .put("token", token.value())
-                .putIfPresent("tls", tls.map(ClientTls::toYaml));
+                .putIfPresent("tls", tls.map(ClientTls::toYaml))
+                .putIfPresent("build", build.map(BuildConfig::toYaml));
     }
 
     public WorkerConfig withTls(Optional<ClientTls> tls) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
     }
 
     public WorkerConfig withSlots(int slots) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
     }
 
     public WorkerConfig withDataDirectory(Path dataDirectory) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
     }
 }

@@ -89,6 +89,13 @@ public final class YamlSection {
         return require(key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
     }
 
+    /** Returns a git URL field; a relative path is resolved against the directory of the file. */
+    String requireRepositoryUrl(String key) {
+        return require(
+                key,
+                text -> Values.parseRepositoryUrl(text, file.toAbsolutePath().resolveSibling("")));
+    }
+
     <T> List<T> requireList(String key, Function<String, T> parser) {
         return requireElements(key).stream()
                 .map(element -> parseScalar(element, key, parser))

@@ -6,6 +6,7 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Peer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -56,8 +57,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterOptions.requireClusterSize("the number of HOST parameters", hosts.size());
-        ClusterDefinition definition =
-                options.createDefinition(hosts, options.basePort.orElse(ClusterOptions.DEFAULT_BASE_PORT));
+        ClusterDefinition definition = options.createDefinition(
+                hosts, options.basePort.orElse(ClusterOptions.DEFAULT_BASE_PORT), CoordinatorConfig.DEFAULT_BUDGET);
         ClusterDirectory directory = new ClusterDirectory(root);
         try (FileChannel unused = directory.acquireLock()) {
             if (directory.containsCluster()) {

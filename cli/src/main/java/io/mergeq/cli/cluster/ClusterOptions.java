@@ -7,17 +7,25 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import java.util.List;
 import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that define a new cluster, local or not. */
 final class ClusterOptions {
     static final int DEFAULT_BASE_PORT = 7400;
 
+    /** The default budget of a local cluster with a repository, whose builds share one machine. */
+    static final int DEFAULT_LOCAL_REPOSITORY_BUDGET = 4;
+
+    @Mixin
+    RepositoryOptions repository = new RepositoryOptions();
+
     @Option(
             names = "--budget",
             paramLabel = "N",
             converter = Converters.PositiveInt.class,
-            description = "Maximum builds at once. Default: " + CoordinatorConfig.DEFAULT_BUDGET + ".")
+            description = "Maximum builds at once. Default: " + CoordinatorConfig.DEFAULT_BUDGET + ", but "
+                    + DEFAULT_LOCAL_REPOSITORY_BUDGET + " for 'up --repository'.")
     Optional<Integer> budget = Optional.empty();
 
     @Option(
@@ -35,9 +43,10 @@ final class ClusterOptions {
                     + ", but free ports for 'up --data-dir'.")
     Optional<Integer> basePort = Optional.empty();
 
-    ClusterDefinition createDefinition(List<String> hosts, int firstPort) {
+    ClusterDefinition createDefinition(List<String> hosts, int firstPort, int defaultBudget) {
         try {
-            return ClusterDefinition.create(hosts, firstPort, budget.orElse(CoordinatorConfig.DEFAULT_BUDGET), policy);
+            return repository.addRepository(
+                    ClusterDefinition.create(hosts, firstPort, budget.orElse(defaultBudget), policy));
         } catch (IllegalArgumentException e) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, "--base-port " + firstPort + " is too high: " + e.getMessage(), e);

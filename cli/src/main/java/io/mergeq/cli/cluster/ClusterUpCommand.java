@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 final class ClusterUpCommand implements Callable<Integer> {
     private static final int DEFAULT_COORDINATOR_COUNT = 3;
     private static final int DEFAULT_WORKER_COUNT = 4;
+    private static final int DEFAULT_REPOSITORY_WORKER_COUNT = 2;
     private static final int MAX_WORKER_COUNT = 1_000;
 
     @Mixin
@@ -42,7 +43,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Option(
             names = "--workers",
             paramLabel = "N",
-            description = "Worker processes; their slots cover the budget. Default: " + DEFAULT_WORKER_COUNT + ".")
+            description = "Worker processes; their slots cover the budget. Default: " + DEFAULT_WORKER_COUNT + ", but "
+                    + DEFAULT_REPOSITORY_WORKER_COUNT + " with --repository.")
     private Optional<Integer> workerCount = Optional.empty();
 
     @Override
@@ -81,12 +83,16 @@ final class ClusterUpCommand implements Callable<Integer> {
         int basePort = options.basePort.orElseGet(() -> directoryOption.isDefault()
                 ? ClusterOptions.DEFAULT_BASE_PORT
                 : LoopbackPorts.findFreeRange(portCount));
-        ClusterDefinition definition =
-                options.createDefinition(Collections.nCopies(count, HostPort.LOOPBACK_HOST), basePort);
+        boolean hasRepository = options.repository.url.isPresent();
+        ClusterDefinition definition = options.createDefinition(
+                Collections.nCopies(count, HostPort.LOOPBACK_HOST),
+                basePort,
+                hasRepository ? ClusterOptions.DEFAULT_LOCAL_REPOSITORY_BUDGET : CoordinatorConfig.DEFAULT_BUDGET);
         for (int port = basePort; port < basePort + portCount; port++) {
             ClusterStarter.requireFreePort(port, "choose another --base-port");
         }
-        directory.writeLocalCluster(definition, workerCount.orElse(DEFAULT_WORKER_COUNT));
+        directory.writeLocalCluster(
+                definition, workerCount.orElse(hasRepository ? DEFAULT_REPOSITORY_WORKER_COUNT : DEFAULT_WORKER_COUNT));
     }
 
     private void rejectContradictingFlags(LocalCluster cluster) {

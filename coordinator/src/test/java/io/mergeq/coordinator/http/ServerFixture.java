@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** An HTTP server on a free loopback port. Its users are the administrator {@code admin} and two submitters. */
@@ -72,7 +73,8 @@ final class ServerFixture implements AutoCloseable {
                         base.timings(),
                         LIMITS,
                         credentials,
-                        base.tls()),
+                        base.tls(),
+                        Optional.empty()),
                 service);
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
