@@ -43,6 +43,9 @@ public final class SlotLedger {
 
     /** Returns the number of builds that can be funded now, given the budget and the workers. */
     public int getFreeSlotCount() {
+        if (sessions.containsKey(SessionId.PREVIOUS_EPOCH)) {
+            return 0;
+        }
         return (int) Math.min(getEffectiveBudget() - chargedBuilds.size(), availableSlotCount);
     }
 
