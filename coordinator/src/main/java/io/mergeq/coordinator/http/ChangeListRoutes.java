@@ -8,8 +8,8 @@ import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.Page;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueView;
 import java.util.List;
@@ -86,14 +86,13 @@ final class ChangeListRoutes {
         FinalState state = filter.state() == null
                 ? null
                 : FinalState.valueOf(filter.state().name());
-        Page<FinalChange> page = service.getHistory()
+        Page<FinalChangeSummary> page = service.getHistory()
                 .listChanges(
                         new io.mergeq.coordinator.storage.ChangeFilter(state, filter.author()),
                         historyCursor,
                         limit - pending.size());
-        List<ChangeSummary> resolved = page.items().stream()
-                .map(change -> ChangeMapper.toSummary(change.outcome()))
-                .toList();
+        List<ChangeSummary> resolved =
+                page.items().stream().map(ChangeMapper::toSummary).toList();
         // A change that became final between the two reads is in both lists.
         Set<String> resolvedIds = resolved.stream().map(ChangeSummary::id).collect(Collectors.toSet());
         return new ChangePage(

@@ -5,6 +5,7 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.VerdictDetail;
+import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.BuildCompletion;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildSpec;
@@ -35,17 +36,16 @@ final class ChangeMapper {
                 change.getRunningBuilds().size());
     }
 
-    static ChangeSummary toSummary(ChangeOutcome outcome) {
-        ChangeSpec spec = outcome.spec();
+    static ChangeSummary toSummary(FinalChangeSummary change) {
         return new ChangeSummary(
-                spec.id().value(),
-                ChangeState.of(outcome.verdict().state()),
-                outcome.sequence(),
-                spec.author(),
-                spec.title(),
-                outcome.acceptedAtMs(),
-                outcome.resolvedAtMs(),
-                spec.targets().size(),
+                change.id().value(),
+                ChangeState.of(change.state()),
+                change.sequence(),
+                change.author(),
+                change.title(),
+                change.acceptedAtMs(),
+                change.resolvedAtMs(),
+                change.targetCount(),
                 0,
                 0);
     }

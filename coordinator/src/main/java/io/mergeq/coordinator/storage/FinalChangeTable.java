@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The final changes in resolution order, indexed by id, state and author. One thread writes; any thread reads. */
 final class FinalChangeTable {
-    private static final byte[] EMPTY_VALUE = {};
 
     private final KeyValueStore store;
     private volatile long changeCount;
@@ -33,7 +32,8 @@ final class FinalChangeTable {
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
         rows.add(Map.entry(changeKey, FinalChangeCodec.encodeChange(change)));
         rows.add(Map.entry(HistoryKeys.createIdKey(change.outcome().spec().id()), changeKey));
-        createFilterKeys(change.outcome(), index).forEach(key -> rows.add(Map.entry(key, EMPTY_VALUE)));
+        byte[] summary = FinalChangeSummary.encodeSummary(change.outcome(), index);
+        createFilterKeys(change.outcome(), index).forEach(key -> rows.add(Map.entry(key, summary)));
         store.putRows(rows);
         changeCount = index + 1;
     }
@@ -44,17 +44,23 @@ final class FinalChangeTable {
         return changeKey == null ? null : readChange(HistoryKeys.parseNumber(changeKey));
     }
 
-    Page<FinalChange> listChanges(ChangeFilter filter, long cursor, int limit) {
-        long endIndex = Math.min(cursor, changeCount);
-        List<Long> indexes = new ArrayList<>();
+    Page<FinalChangeSummary> listChanges(ChangeFilter filter, long cursor, int limit) {
+        long endIndex = Math.max(0, Math.min(cursor, changeCount));
+        List<FinalChangeSummary> summaries = new ArrayList<>();
         for (FinalState state : FinalState.values()) {
             if (filter.state() == null || filter.state() == state) {
-                indexes.addAll(HistoryKeys.getFilterIndex(state, filter.author())
-                        .scanNumbersDescending(store, endIndex, limit + 1L));
+                HistoryKeys keys = HistoryKeys.getFilterIndex(state, filter.author());
+                for (byte[] value :
+                        store.scanValuesDescending(keys.createKey(0), keys.createKey(endIndex), limit + 1L)) {
+                    summaries.add(FinalChangeSummary.decodeSummary(value, state));
+                }
             }
         }
-        indexes.sort(Comparator.reverseOrder());
-        return Page.loadPage(indexes, limit, this::readChange);
+        summaries.sort(Comparator.comparingLong(FinalChangeSummary::index).reversed());
+        return summaries.size() > limit
+                ? new Page<>(
+                        summaries.subList(0, limit), summaries.get(limit - 1).index())
+                : new Page<>(summaries, null);
     }
 
     List<ChangeOutcome> getRecentOutcomes(int count) {

@@ -19,7 +19,7 @@ public interface HistoryReader {
     FinalChange findChange(ChangeId id);
 
     /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
-    Page<FinalChange> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
+    Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
 
     /** Returns up to {@code count} of the latest outcomes, oldest first. */
     List<ChangeOutcome> getRecentOutcomes(int count);

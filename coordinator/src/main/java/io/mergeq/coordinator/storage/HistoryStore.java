@@ -45,7 +45,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     }
 
     @Override
-    public Page<FinalChange> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit) {
+    public Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit) {
         requireAtLeast("limit", limit, 1);
         try (Access unused = acquireSharedAccess()) {
             return changes.listChanges(filter, cursor == null ? Long.MAX_VALUE : cursor, limit);

@@ -37,6 +37,12 @@ final class InMemoryKeyValueStore implements KeyValueStore {
     }
 
     @Override
+    public synchronized List<byte[]> scanValuesDescending(byte[] startKey, byte[] endKey, long limit) {
+        return copyPrefix(
+                values.subMap(startKey, true, endKey, false).descendingMap().values(), limit);
+    }
+
+    @Override
     public synchronized void putRows(List<Map.Entry<byte[], byte[]>> rows) {
         rows.forEach(row -> values.put(row.getKey(), row.getValue()));
     }

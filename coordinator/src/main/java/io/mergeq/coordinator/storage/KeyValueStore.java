@@ -19,6 +19,9 @@ interface KeyValueStore extends AutoCloseable {
     /** Returns the last {@code limit} keys from {@code startKey} to the exclusive {@code endKey}, in descending order. */
     List<byte[]> scanKeysDescending(byte[] startKey, byte[] endKey, long limit);
 
+    /** Returns the values of the keys that {@link #scanKeysDescending} returns. */
+    List<byte[]> scanValuesDescending(byte[] startKey, byte[] endKey, long limit);
+
     /** Writes {@code rows}. A checkpoint holds all of them or none. */
     void putRows(List<Map.Entry<byte[], byte[]>> rows);
 

@@ -64,13 +64,12 @@ final class RocksDbKeyValueStore implements KeyValueStore {
 
     @Override
     public List<byte[]> scanKeysDescending(byte[] startKey, byte[] endKey, long limit) {
-        return scanRange(startKey, endKey, iterator -> {
-            List<byte[]> keys = new ArrayList<>();
-            for (iterator.seekToLast(); iterator.isValid() && keys.size() < limit; iterator.prev()) {
-                keys.add(iterator.key());
-            }
-            return keys;
-        });
+        return scanDescending(startKey, endKey, limit, RocksIterator::key);
+    }
+
+    @Override
+    public List<byte[]> scanValuesDescending(byte[] startKey, byte[] endKey, long limit) {
+        return scanDescending(startKey, endKey, limit, RocksIterator::value);
     }
 
     @Override
@@ -157,6 +156,17 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         } catch (RocksDBException exception) {
             throw createFailure("open", exception);
         }
+    }
+
+    private List<byte[]> scanDescending(
+            byte[] startKey, byte[] endKey, long limit, Function<RocksIterator, byte[]> fieldReader) {
+        return scanRange(startKey, endKey, iterator -> {
+            List<byte[]> fields = new ArrayList<>();
+            for (iterator.seekToLast(); iterator.isValid() && fields.size() < limit; iterator.prev()) {
+                fields.add(fieldReader.apply(iterator));
+            }
+            return fields;
+        });
     }
 
     private List<byte[]> scanRange(byte[] startKey, byte[] endKey, Function<RocksIterator, List<byte[]>> scanner) {

@@ -103,13 +103,12 @@ public final class HistoryBenchmark {
                     index -> requireTrue(history.listChanges(ChangeFilter.ALL, index + 1L, 100)
                                     .items()
                                     .get(0)
-                                    .outcome()
                                     .sequence()
                             == index));
             measureRead("list 100 by author", index -> {
                 String author = drawSkewedName("u", 4_000);
                 requireTrue(history.listChanges(new ChangeFilter(null, author), (long) index, 100).items().stream()
-                        .allMatch(change -> change.outcome().spec().author().equals(author)));
+                        .allMatch(change -> change.author().equals(author)));
             });
         }
     }

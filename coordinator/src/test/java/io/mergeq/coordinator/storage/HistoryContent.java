@@ -7,7 +7,7 @@ import java.util.List;
 /** Everything that a {@link HistoryReader} lists, for comparing two stores. */
 record HistoryContent(
         List<FinalChange> changes,
-        List<FinalChange> authorChanges,
+        List<FinalChangeSummary> authorChanges,
         List<ChangeOutcome> outcomes,
         List<LoggedEvent> events,
         List<LoggedEvent> controlEvents) {
@@ -15,7 +15,9 @@ record HistoryContent(
         HistoryReader history = store.getHistory();
         int limit = Integer.MAX_VALUE;
         return new HistoryContent(
-                history.listChanges(ChangeFilter.ALL, null, limit).items(),
+                history.listChanges(ChangeFilter.ALL, null, limit).items().stream()
+                        .map(summary -> history.findChange(summary.id()))
+                        .toList(),
                 history.listChanges(new ChangeFilter(null, "li"), null, limit).items(),
                 history.getRecentOutcomes(limit),
                 history.readEvents(history.getFirstEventSequence() - 1, limit),

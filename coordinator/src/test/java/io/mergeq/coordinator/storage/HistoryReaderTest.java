@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
@@ -146,10 +145,8 @@ class HistoryReaderTest {
         List<String> pages = new ArrayList<>();
         Long cursor = null;
         do {
-            Page<FinalChange> page = history.listChanges(filter, cursor, 2);
-            pages.add(page.items().stream()
-                    .map(change -> change.outcome().spec().id().value())
-                    .collect(Collectors.joining(" ")));
+            Page<FinalChangeSummary> page = history.listChanges(filter, cursor, 2);
+            pages.add(page.items().stream().map(change -> change.id().value()).collect(Collectors.joining(" ")));
             cursor = page.nextCursor();
         } while (cursor != null);
         return pages;

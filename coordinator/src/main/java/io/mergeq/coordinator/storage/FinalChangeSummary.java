@@ -1,0 +1,57 @@
+package io.mergeq.coordinator.storage;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FinalState;
+import io.mergeq.protocol.storage.HistoryProto;
+
+/**
+ * What a list shows of a final change. Its size does not depend on the number of targets or builds.
+ *
+ * @param index the number of changes that became final before this one
+ */
+public record FinalChangeSummary(
+        long index,
+        ChangeId id,
+        FinalState state,
+        long sequence,
+        String author,
+        String title,
+        long acceptedAtMs,
+        long resolvedAtMs,
+        int targetCount) {
+    static byte[] encodeSummary(ChangeOutcome outcome, long index) {
+        ChangeSpec spec = outcome.spec();
+        return HistoryProto.FinalChangeSummary.newBuilder()
+                .setIndex(index)
+                .setId(spec.id().value())
+                .setSequence(outcome.sequence())
+                .setAuthor(spec.author())
+                .setTitle(spec.title())
+                .setAcceptedAtMs(outcome.acceptedAtMs())
+                .setResolvedAtMs(outcome.resolvedAtMs())
+                .setTargetCount(spec.targets().size())
+                .build()
+                .toByteArray();
+    }
+
+    static FinalChangeSummary decodeSummary(byte[] value, FinalState state) {
+        try {
+            var row = HistoryProto.FinalChangeSummary.parseFrom(value);
+            return new FinalChangeSummary(
+                    row.getIndex(),
+                    new ChangeId(row.getId()),
+                    state,
+                    row.getSequence(),
+                    row.getAuthor(),
+                    row.getTitle(),
+                    row.getAcceptedAtMs(),
+                    row.getResolvedAtMs(),
+                    row.getTargetCount());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new StorageException("a change's summary in the history is corrupt", exception);
+        }
+    }
+}
