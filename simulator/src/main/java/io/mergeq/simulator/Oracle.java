@@ -6,11 +6,15 @@ import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /**
  * The reference that knows every outcome, has no budget and no flakes, and starts each change's one correct build when
@@ -38,7 +42,7 @@ public final class Oracle {
                 metrics.recordBuildFinished(buildEndsS.remove());
             }
             OptionalDouble detectFraction = oracle.findDetectFraction(change);
-            double buildEndS = change.submitS() + change.simulation().durationS() * detectFraction.orElse(1);
+            double buildEndS = getBuildEndS(change, detectFraction);
             Outcome outcome = oracle.resolveChange(change, buildEndS, detectFraction.isPresent());
             metrics.recordBuildFunded(change.submitS());
             metrics.recordOutcome(outcome.timeS(), change.id(), outcome.state());
@@ -49,6 +53,33 @@ public final class Oracle {
             metrics.recordBuildFinished(buildEndsS.remove());
         }
         return metrics.computeMetrics();
+    }
+
+    /**
+     * Returns the mean, over all changes, of the number of earlier changes that share a target with the change and are
+     * pending under the oracle when it is submitted. It describes a workload independently of policy and budget.
+     */
+    public static double computeMeanDependencyCount(Workload workload) {
+        Oracle oracle = new Oracle();
+        Map<String, List<String>> pendingByTarget = new HashMap<>();
+        long totalCount = 0;
+        for (WorkloadChange change : workload.changes()) {
+            OptionalDouble detectFraction = oracle.findDetectFraction(change);
+            oracle.resolveChange(change, getBuildEndS(change, detectFraction), detectFraction.isPresent());
+            Set<String> dependencies = new HashSet<>();
+            for (String target : Set.copyOf(change.targets())) {
+                List<String> pending = pendingByTarget.computeIfAbsent(target, key -> new ArrayList<>());
+                pending.removeIf(id -> oracle.getOutcome(id).timeS() <= change.submitS());
+                dependencies.addAll(pending);
+                pending.add(change.id());
+            }
+            totalCount += dependencies.size();
+        }
+        return (double) totalCount / Math.max(1, workload.changes().size());
+    }
+
+    private static double getBuildEndS(WorkloadChange change, OptionalDouble detectFraction) {
+        return change.submitS() + change.simulation().durationS() * detectFraction.orElse(1);
     }
 
     private OptionalDouble findDetectFraction(WorkloadChange change) {

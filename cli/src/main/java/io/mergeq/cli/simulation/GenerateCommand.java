@@ -3,15 +3,13 @@ package io.mergeq.cli.simulation;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.simulator.generator.LoadDescription;
 import io.mergeq.simulator.generator.Profile;
-import io.mergeq.simulator.workload.JsonLinesWriter;
 import io.mergeq.simulator.workload.Workload;
-import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,38 +32,23 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "INTEGER", description = "The random seed. Default: 1.")
     private long seed = 1;
 
-    @Option(
-            names = {"-o", "--output"},
-            paramLabel = "FILE",
-            description = "Write to FILE (compressed if named *.gz) instead of standard output.")
-    private @Nullable Path outputFile;
+    @Mixin
+    private WorkloadOutput output = new WorkloadOutput();
 
     private @Nullable CommandSpec spec;
 
     @Spec
     void setSpec(CommandSpec spec) {
         this.spec = spec;
-        LoadFlags.addFlags(spec);
+        LoadFlags.addFlags(spec, parameter -> true);
     }
 
     @Override
     public Integer call() throws IOException {
         CommandSpec command = Objects.requireNonNull(spec);
-        LoadDescription load = WorkloadArguments.findDescription(loadName)
-                .orElseThrow(() -> WorkloadArguments.createUnknownNameError(loadName, "a *.yaml file"))
-                .withValues(LoadFlags.parseValues(command));
+        LoadDescription load = WorkloadArguments.getDescription(loadName).withValues(LoadFlags.parseValues(command));
         Workload workload = WorkloadArguments.generateWorkload(load, seed);
-        if (outputFile != null) {
-            WorkloadFile.writeWorkload(workload, outputFile);
-        } else {
-            try (JsonLinesWriter writer =
-                    new JsonLinesWriter(command.commandLine().getOut())) {
-                WorkloadFile.writeWorkload(workload, writer);
-            }
-            if (command.commandLine().getOut().checkError()) {
-                throw new IOException("cannot write the workload to standard output");
-            }
-        }
+        output.writeWorkload(workload, command.commandLine().getOut());
         return ExitStatus.SUCCESS;
     }
 }

@@ -3,6 +3,8 @@ package io.mergeq.cli.simulation;
 import io.mergeq.simulator.generator.LoadParameter;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
@@ -11,8 +13,9 @@ import picocli.CommandLine.ParameterException;
 final class LoadFlags {
     private LoadFlags() {}
 
-    static void addFlags(CommandSpec command) {
-        for (LoadParameter parameter : LoadParameter.values()) {
+    static void addFlags(CommandSpec command, Predicate<LoadParameter> isIncluded) {
+        for (LoadParameter parameter :
+                Stream.of(LoadParameter.values()).filter(isIncluded).toList()) {
             command.addOption(OptionSpec.builder(getFlagName(parameter))
                     .type(String.class)
                     .paramLabel(parameter.getTypeName())

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Interprets the arguments that name a profile or a description file. */
 final class WorkloadArguments {
@@ -23,6 +24,10 @@ final class WorkloadArguments {
         return Profile.findByName(argument).map(Profile::getDescription);
     }
 
+    static LoadDescription getDescription(String argument) {
+        return findDescription(argument).orElseThrow(() -> createUnknownNameError(argument, "a *.yaml file"));
+    }
+
     static CommandException createUnknownNameError(String argument, String expectedFile) {
         return new CommandException(
                 ExitStatus.USAGE_ERROR,
@@ -31,8 +36,13 @@ final class WorkloadArguments {
     }
 
     static Workload generateWorkload(LoadDescription load, long seed) {
+        return reportInvalidLoad(load, () -> WorkloadGenerator.generateWorkload(load, seed));
+    }
+
+    /** Runs {@code action}, and turns its rejection of the parameters of {@code load} into a usage error. */
+    static <T> T reportInvalidLoad(LoadDescription load, Supplier<T> action) {
         try {
-            return WorkloadGenerator.generateWorkload(load, seed);
+            return action.get();
         } catch (IllegalArgumentException exception) {
             throw new CommandException(ExitStatus.USAGE_ERROR, load.name() + ": " + exception.getMessage(), exception);
         }

@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
         name = "workload",
         description = "Create workloads for simulate and replay.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = GenerateCommand.class)
+        subcommands = {GenerateCommand.class, ImportCommand.class})
 public final class WorkloadCommand {}

@@ -43,16 +43,16 @@ final class GroundTruthGenerator {
     private final LoadDescription load;
     private final long seed;
     private final Timeline timeline;
-    private final TargetGraph graph;
+    private final TargetRanking ranking;
     private final Sampler sampler;
     private final double[] authorRisks;
     private final Map<String, Boolean> flakyByTarget = new HashMap<>();
 
-    GroundTruthGenerator(LoadDescription load, long seed, Timeline timeline, TargetGraph graph, Sampler sampler) {
+    GroundTruthGenerator(LoadDescription load, long seed, Timeline timeline, TargetRanking ranking, Sampler sampler) {
         this.load = load;
         this.seed = seed;
         this.timeline = timeline;
-        this.graph = graph;
+        this.ranking = ranking;
         this.sampler = sampler;
         this.authorRisks = new double[load.getInteger(AUTHOR_COUNT)];
         Arrays.setAll(authorRisks, index -> Sampler.toLogNormal(sampler.drawGaussian(), AUTHOR_RISK_SIGMA));
@@ -100,7 +100,7 @@ final class GroundTruthGenerator {
             case ONE_AUTHOR -> change.authorIndex() == wave.authorIndex() ? change.targets() : List.of();
             case BUSIEST_TARGETS ->
                 IntStream.range(0, WAVE_TARGET_COUNT)
-                        .mapToObj(rank -> graph.getTarget(rank, change.submitS()))
+                        .mapToObj(rank -> ranking.getTarget(rank, change.submitS()))
                         .filter(change::affectsTarget)
                         .toList();
         };

@@ -18,7 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The synthetic build graph: targets with Zipf-distributed popularity, and their reverse dependencies. */
-final class TargetGraph {
+final class TargetGraph implements TargetRanking {
     /** Two adjacent targets draw their reverse dependencies from one pool of this many times the mean count. */
     private static final int POOL_SIZE_FACTOR = 5;
 
@@ -54,8 +54,8 @@ final class TargetGraph {
         return targets;
     }
 
-    /** Returns the target whose popularity at {@code timeS} has {@code rank}, counted from 0. */
-    String getTarget(int rank, double timeS) {
+    @Override
+    public String getTarget(int rank, double timeS) {
         return "t" + getTargetIndex(rank, timeS);
     }
 

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Generates a workload as a pure function of a description and a seed. */
 public final class WorkloadGenerator {
-    /** Stacks, conflicts and prerequisites refer to changes submitted within this time. */
-    private static final double RECENT_WINDOW_S = 1200;
-
     /** A stack starts on one of this many latest changes, and grows once per this many arrivals on average. */
     private static final int STACK_WINDOW_SIZE = 20;
 
@@ -47,7 +44,7 @@ public final class WorkloadGenerator {
     private final List<WorkloadChange> changes = new ArrayList<>();
     private final List<Integer> authorIndexes = new ArrayList<>();
     private final List<StackTip> growingStacks = new ArrayList<>();
-    private int firstRecentIndex;
+    private final RecentChangeWindow window = new RecentChangeWindow(changes);
 
     private WorkloadGenerator(LoadDescription load, long seed) {
         this.load = load;
@@ -60,17 +57,26 @@ public final class WorkloadGenerator {
 
     /** Throws an {@link IllegalArgumentException} if the parameters are inconsistent or exceed a size limit. */
     public static Workload generateWorkload(LoadDescription load, long seed) {
+        double[] arrivalsS = drawArrivalsS(load, seed);
         WorkloadGenerator generator = new WorkloadGenerator(load, seed);
-        double[] arrivalsS =
-                generator.timeline.drawArrivalsS(new Sampler(seed, -3), WorkloadLimits.MAX_CHANGE_COUNT + 1);
-        WorkloadLimits.checkLoad(load, arrivalsS.length);
         long totalTargetCount = 0;
         for (double submitS : arrivalsS) {
             totalTargetCount += generator.addChange(submitS).targets().size();
             WorkloadLimits.checkTotalTargetCount(totalTargetCount);
         }
-        double warmupS = Math.min(load.getValue(MAX_WARMUP_S), Math.rint(load.getValue(HOURS) * 3600 / 3));
-        WorkloadHeader header = new WorkloadHeader(
+        return new Workload(createHeader(load, seed, load.getValue(HOURS) * 3600), generator.changes);
+    }
+
+    static double[] drawArrivalsS(LoadDescription load, long seed) {
+        double[] arrivalsS =
+                new Timeline(load).drawArrivalsS(new Sampler(seed, -3), WorkloadLimits.MAX_CHANGE_COUNT + 1);
+        WorkloadLimits.checkLoad(load, arrivalsS.length);
+        return arrivalsS;
+    }
+
+    static WorkloadHeader createHeader(LoadDescription load, long seed, double lengthS) {
+        double warmupS = Math.min(load.getValue(MAX_WARMUP_S), Math.rint(lengthS / 3));
+        return new WorkloadHeader(
                 WorkloadHeader.FORMAT,
                 load.name(),
                 seed,
@@ -79,11 +85,14 @@ public final class WorkloadGenerator {
                 warmupS,
                 load.getValue(REPORT_FAILED_TARGETS) != 0,
                 load.getInteger(MAX_FAILED_TARGETS));
-        return new Workload(header, generator.changes);
+    }
+
+    static int toLinesChanged(double sizeDeviation) {
+        return (int) Math.max(1, Math.rint(StrictMath.exp(LOG_LINES_MEAN + LOG_LINES_SIGMA * sizeDeviation)));
     }
 
     private WorkloadChange addChange(double submitS) {
-        List<WorkloadChange> recentChanges = getRecentChanges(submitS);
+        List<WorkloadChange> recentChanges = window.getRecentChanges(submitS);
         SortedSet<String> targets = graph.drawTargets(sampler, submitS);
         int authorIndex = drawAuthorIndex(submitS);
         String parentId = null;
@@ -106,21 +115,13 @@ public final class WorkloadGenerator {
                 submitS,
                 String.format(Locale.ROOT, "u%04d", authorIndex),
                 draft.targets(),
-                (int) Math.max(1, Math.rint(StrictMath.exp(LOG_LINES_MEAN + LOG_LINES_SIGMA * draft.sizeDeviation()))),
+                toLinesChanged(draft.sizeDeviation()),
                 parentId,
-                drawCancelS(submitS),
+                drawCancelS(load, sampler, submitS),
                 groundTruth.drawSimulation(draft, recentChanges));
         changes.add(change);
         authorIndexes.add(authorIndex);
         return change;
-    }
-
-    private List<WorkloadChange> getRecentChanges(double nowS) {
-        while (firstRecentIndex < changes.size()
-                && changes.get(firstRecentIndex).submitS() <= nowS - RECENT_WINDOW_S) {
-            firstRecentIndex++;
-        }
-        return changes.subList(firstRecentIndex, changes.size());
     }
 
     private int drawAuthorIndex(double submitS) {
@@ -143,7 +144,7 @@ public final class WorkloadGenerator {
         return null;
     }
 
-    private @Nullable Double drawCancelS(double submitS) {
+    static @Nullable Double drawCancelS(LoadDescription load, Sampler sampler, double submitS) {
         return sampler.drawBoolean(load.getValue(CANCEL_RATE))
                 ? Sampler.roundToThousandths(submitS + sampler.drawUniform(MIN_CANCEL_AFTER_S, MAX_CANCEL_AFTER_S))
                 : null;

@@ -1,0 +1,32 @@
+package io.mergeq.cli.simulation;
+
+import io.mergeq.simulator.workload.JsonLinesWriter;
+import io.mergeq.simulator.workload.Workload;
+import io.mergeq.simulator.workload.WorkloadFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that says where a command writes its workload. */
+final class WorkloadOutput {
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE",
+            description = "Write to FILE (compressed if named *.gz) instead of standard output.")
+    private @Nullable Path outputFile;
+
+    void writeWorkload(Workload workload, PrintWriter standardOutput) throws IOException {
+        if (outputFile != null) {
+            WorkloadFile.writeWorkload(workload, outputFile);
+            return;
+        }
+        try (JsonLinesWriter writer = new JsonLinesWriter(standardOutput)) {
+            WorkloadFile.writeWorkload(workload, writer);
+        }
+        if (standardOutput.checkError()) {
+            throw new IOException("cannot write the workload to standard output");
+        }
+    }
+}
