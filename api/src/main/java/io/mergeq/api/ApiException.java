@@ -24,6 +24,14 @@ public final class ApiException extends RuntimeException {
         return new ApiException(new ApiError(ErrorCode.INVALID_REQUEST, field + " " + problem, field, null));
     }
 
+    /** Returns this error with {@code prefix}, such as "changes[2].", before its field. */
+    public ApiException withFieldPrefix(String prefix) {
+        return error.field() == null
+                ? this
+                : new ApiException(new ApiError(
+                        error.code(), prefix + error.message(), prefix + error.field(), error.retryAfterMs()));
+    }
+
     public ApiError getError() {
         return error;
     }

@@ -8,6 +8,7 @@ public final class ApiLimits {
     public static final int MAX_TITLE_LENGTH = 1_000;
     public static final int MAX_TARGET_LENGTH = 1_000;
     public static final int MAX_DEFECT_COUNT = 2_000;
+    public static final int MAX_BATCH_SIZE = 1_000;
     public static final int MAX_REQUESTS_IN_FLIGHT = 256;
     public static final int MAX_LONG_POLLS = 20_000;
     public static final int MAX_CHANGE_PAGE_SIZE = 1_000;

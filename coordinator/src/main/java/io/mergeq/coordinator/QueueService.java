@@ -7,6 +7,7 @@ import io.mergeq.core.Rejection;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,7 +22,12 @@ public interface QueueService {
     }
 
     /** Commits {@code command} through the leader, and returns its rejection if the state machine refused it. */
-    CompletableFuture<Optional<Rejection>> executeCommand(Command command);
+    default CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+        return executeCommands(List.of(command)).thenApply(rejections -> rejections.get(0));
+    }
+
+    /** Commits {@code commands} consecutively in one log entry, and returns the rejection, if any, of each. */
+    CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands);
 
     /** Runs {@code reader} once every command committed before this call is applied here. Its exception fails the future. */
     <T> CompletableFuture<T> readState(StateReader<T> reader);

@@ -2,6 +2,8 @@ package io.mergeq.api.client;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BatchSubmitRequest;
+import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
@@ -17,6 +19,7 @@ import io.mergeq.config.ClientConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,13 @@ public final class QueueClient {
     /** Returns once a quorum has the change on disk. */
     public SubmitResponse submitChange(SubmitRequest request) {
         return transport.sendRequest(ApiRequest.createPost("/v1/changes", request), SubmitResponse.class);
+    }
+
+    /** Submits {@code requests} in one commit, so that they enter the queue in order. Each has its own result. */
+    public BatchSubmitResponse submitChanges(List<SubmitRequest> requests) {
+        return transport.sendRequest(
+                ApiRequest.createPost("/v1/change-batches", new BatchSubmitRequest(requests)),
+                BatchSubmitResponse.class);
     }
 
     public ChangeDetail getChange(String id) {

@@ -16,7 +16,7 @@ import java.util.function.Function;
 final class CommandBatcher implements CommandExecutor {
     private static final int MAX_BATCH_BYTES = 512 << 10;
 
-    private record Request(Command command, CompletableFuture<Optional<Rejection>> result) {}
+    private record Request(List<Command> commands, CompletableFuture<List<Optional<Rejection>>> result) {}
 
     private final EventLoop loop;
     private final Function<List<Command>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor;
@@ -31,17 +31,32 @@ final class CommandBatcher implements CommandExecutor {
 
     @Override
     public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
-        Request request = new Request(command, new CompletableFuture<>());
-        batcher.addItem(request, CommandCodec.encodeCommand(command).getSerializedSize());
+        return executeCommands(List.of(command)).thenApply(rejections -> rejections.get(0));
+    }
+
+    /** Commits {@code commands} consecutively in one batch, and returns the rejection, if any, of each. */
+    CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        Request request = new Request(commands, new CompletableFuture<>());
+        batcher.addItem(
+                request,
+                commands.stream()
+                        .mapToLong(
+                                command -> CommandCodec.encodeCommand(command).getSerializedSize())
+                        .sum());
         return request.result();
     }
 
     private void executeBatch(List<Request> batch) {
         loop.handleCompletion(
-                batchExecutor.apply(batch.stream().map(Request::command).toList()),
+                batchExecutor.apply(batch.stream()
+                        .flatMap(request -> request.commands().stream())
+                        .toList()),
                 results -> {
-                    for (int index = 0; index < batch.size(); index++) {
-                        batch.get(index).result().complete(results.get(index));
+                    int startIndex = 0;
+                    for (Request request : batch) {
+                        int endIndex = startIndex + request.commands().size();
+                        request.result().complete(results.subList(startIndex, endIndex));
+                        startIndex = endIndex;
                     }
                 },
                 error -> batch.forEach(request -> request.result().completeExceptionally(error)));

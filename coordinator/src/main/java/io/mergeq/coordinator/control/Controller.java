@@ -40,7 +40,7 @@ public final class Controller {
         this.dispatcher = new BuildDispatcher(replica.getStore());
         this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory());
         LeaderService leader = new LeaderRouter(settings.nodeId(), this::findLeader);
-        CommandExecutor commands = new CommandBatcher(loop, leader::executeCommands);
+        CommandBatcher commands = new CommandBatcher(loop, leader::executeCommands);
         this.queueService = new ReplicatedQueueService(loop, log, replica, commands, eventWaiters);
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher);
         this.peerService = new LeaderRouter(settings.nodeId(), this::findLocalLeader);

@@ -56,11 +56,7 @@ final class LeaderTerm implements LeaderService {
 
     @Override
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> batch) {
-        List<CompletableFuture<Optional<Rejection>>> results =
-                batch.stream().map(commands::executeCommand).toList();
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(
-                        unused -> results.stream().map(CompletableFuture::join).toList());
+        return commands.executeCommands(batch);
     }
 
     @Override

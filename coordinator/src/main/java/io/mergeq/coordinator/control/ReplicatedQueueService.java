@@ -12,6 +12,7 @@ import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -25,7 +26,7 @@ final class ReplicatedQueueService implements QueueService {
     private final EventLoop loop;
     private final ReplicatedLog<?> log;
     private final QueueReplica replica;
-    private final CommandExecutor commands;
+    private final CommandBatcher commands;
     private final EventWaiters eventWaiters;
     private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_REQUESTS);
 
@@ -33,7 +34,7 @@ final class ReplicatedQueueService implements QueueService {
             EventLoop loop,
             ReplicatedLog<?> log,
             QueueReplica replica,
-            CommandExecutor commands,
+            CommandBatcher commands,
             EventWaiters eventWaiters) {
         this.loop = loop;
         this.log = log;
@@ -43,9 +44,9 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
-    public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> group) {
         return admitRequest(result -> loop.handleCompletion(
-                commands.executeCommand(command), result::complete, error -> failRequest(result, error)));
+                commands.executeCommands(group), result::complete, error -> failRequest(result, error)));
     }
 
     @Override

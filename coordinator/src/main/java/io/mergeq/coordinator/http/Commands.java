@@ -18,7 +18,7 @@ final class Commands {
         });
     }
 
-    private static ApiException convertRejection(Rejection rejection) {
+    static ApiException convertRejection(Rejection rejection) {
         ErrorCode code = switch (rejection.reason()) {
             case CONFLICTING_CONTENT -> ErrorCode.CONFLICTING_CONTENT;
             case UNKNOWN_CHANGE, UNKNOWN_BUILD, UNKNOWN_WORKER -> ErrorCode.NOT_FOUND;

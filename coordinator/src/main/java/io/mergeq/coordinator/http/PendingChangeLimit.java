@@ -5,6 +5,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ChangeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -29,28 +30,36 @@ final class PendingChangeLimit {
         this.nanoClock = nanoClock;
     }
 
-    /** Throws {@link ErrorCode#QUEUE_FULL} if the queue is full, unless {@code id} was already accepted. */
-    void admitChange(ChangeId id) {
-        if (consumeGrant()) {
+    /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code ids} that are new. */
+    void admitChanges(List<ChangeId> ids) {
+        if (consumeGrant(ids.size())) {
             return;
         }
-        boolean admitted = service.readState((queue, planner) -> {
-                    int freeCount = maxPendingCount - queue.getPendingChanges().size();
-                    renewGrant(freeCount / SHARE_DIVISOR);
-                    return freeCount > 0 || queue.findPendingChange(id) != null;
+        long excessCount = service.readState((queue, planner) -> {
+                    int freeCount = Math.max(
+                            0, maxPendingCount - queue.getPendingChanges().size());
+                    renewGrant((freeCount - ids.size()) / SHARE_DIVISOR);
+                    return ids.stream()
+                                    .filter(id -> queue.findPendingChange(id) == null)
+                                    .count()
+                            - freeCount;
                 })
                 .join();
-        if (!admitted && service.getHistory().findChange(id) == null) {
+        if (excessCount > 0
+                && excessCount
+                        > ids.stream()
+                                .filter(id -> service.getHistory().findChange(id) != null)
+                                .count()) {
             throw new ApiException(
                     ErrorCode.QUEUE_FULL, "the queue is at its limit of " + maxPendingCount + " pending changes");
         }
     }
 
-    private synchronized boolean consumeGrant() {
-        if (grantedCount <= 0 || nanoClock.getAsLong() - grantedAtNanos > GRANT_DURATION_NANOS) {
+    private synchronized boolean consumeGrant(int count) {
+        if (grantedCount < count || nanoClock.getAsLong() - grantedAtNanos > GRANT_DURATION_NANOS) {
             return false;
         }
-        grantedCount--;
+        grantedCount -= count;
         return true;
     }
 

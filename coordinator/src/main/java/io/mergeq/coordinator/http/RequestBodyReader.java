@@ -115,7 +115,9 @@ final class RequestBodyReader {
     private static ApiException convertMappingError(JsonMappingException error) {
         String path = JsonErrors.formatPath(error);
         if (error.getCause() instanceof ApiException cause) {
-            return cause;
+            // An element of a batch names its fields relative to itself.
+            int elementPathLength = path.indexOf(']') + 1;
+            return elementPathLength == 0 ? cause : cause.withFieldPrefix(path.substring(0, elementPathLength) + ".");
         } else if (path.isEmpty()) {
             return createDocumentError();
         } else if (error instanceof UnrecognizedPropertyException) {

@@ -1,8 +1,11 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BatchSubmitRequest;
+import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.config.Limits;
@@ -11,11 +14,14 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
 import io.mergeq.core.Payload;
+import io.mergeq.core.Rejection;
 import io.mergeq.core.Submission;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Accepts changes. */
 final class SubmissionRoutes {
@@ -31,15 +37,42 @@ final class SubmissionRoutes {
 
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/changes", this::submitChange);
+        router.addPost("/v1/change-batches", this::submitBatch);
     }
 
     private SubmitResponse submitChange(ApiCall call) {
         SubmitRequest request = call.readBody(SubmitRequest.class);
         checkTargets(request);
         Submission submission = createSubmission(request, call.getUserName());
-        pendingLimit.admitChange(submission.spec().id());
+        pendingLimit.admitChanges(List.of(submission.spec().id()));
         Commands.commitCommand(service, new Command.SubmitChange(submission));
         return new SubmitResponse(request.id());
+    }
+
+    private BatchSubmitResponse submitBatch(ApiCall call) {
+        List<ChangeId> ids = new ArrayList<>();
+        List<Command> commands = new ArrayList<>();
+        for (SubmitRequest request : call.readBody(BatchSubmitRequest.class).changes()) {
+            try {
+                checkTargets(request);
+                commands.add(new Command.SubmitChange(createSubmission(request, call.getUserName())));
+            } catch (ApiException e) {
+                throw e.withFieldPrefix("changes[" + ids.size() + "].");
+            }
+            ids.add(new ChangeId(request.id()));
+        }
+        pendingLimit.admitChanges(ids);
+        List<Optional<Rejection>> rejections = service.executeCommands(commands).join();
+        return new BatchSubmitResponse(Streams.zip(
+                        ids.stream(),
+                        rejections.stream(),
+                        (id, rejection) -> new BatchSubmitResponse.SubmitResult(
+                                id.value(),
+                                rejection
+                                        .map(Commands::convertRejection)
+                                        .map(ApiException::getError)
+                                        .orElse(null)))
+                .toList());
     }
 
     private void checkTargets(SubmitRequest request) {

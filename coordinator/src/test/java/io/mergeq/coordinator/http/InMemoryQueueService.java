@@ -37,8 +37,9 @@ final class InMemoryQueueService implements QueueService {
     }
 
     @Override
-    public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
-        return quorum.thenApply(unused -> applyCommand(command));
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        return quorum.thenApply(
+                unused -> commands.stream().map(this::applyCommand).toList());
     }
 
     @Override
