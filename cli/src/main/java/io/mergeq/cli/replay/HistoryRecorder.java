@@ -11,6 +11,9 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a client history. It is thread-safe, and flushes each line so that a killed client leaves a usable file. */
@@ -25,17 +28,23 @@ final class HistoryRecorder implements Closeable {
         writeLine(header);
     }
 
-    /** Runs {@code request} between its two lines, and rethrows its failure. */
-    void recordRequest(ClientHistoryEntry.Operation operation, String change, Runnable request) {
-        writeLine(
-                new ClientHistoryEntry(ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null));
+    /**
+     * Runs {@code request} between the request and response lines of {@code changes}, and rethrows its failure.
+     *
+     * @return the result of {@code request}: the error of each change that was rejected by itself
+     */
+    Map<String, ApiError> recordRequest(
+            ClientHistoryEntry.Operation operation, List<String> changes, Supplier<Map<String, ApiError>> request) {
+        changes.forEach(change -> writeLine(new ClientHistoryEntry(
+                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null)));
         try {
-            request.run();
+            Map<String, ApiError> errors = request.get();
+            changes.forEach(change -> recordResponse(operation, change, errors.get(change)));
+            return errors;
         } catch (ApiException e) {
-            recordResponse(operation, change, e.getError());
+            changes.forEach(change -> recordResponse(operation, change, e.getError()));
             throw e;
         }
-        recordResponse(operation, change, null);
     }
 
     void recordVerdict(LogEntry entry) {

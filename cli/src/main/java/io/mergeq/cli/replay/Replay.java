@@ -3,7 +3,6 @@ package io.mergeq.cli.replay;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.ProgressReporter;
 import io.mergeq.simulator.check.CheckReport;
 import io.mergeq.simulator.check.HistoryChecker;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -58,24 +56,30 @@ public final class Replay {
         String name = workload.header().name();
         ClientHistoryEntry.Header header = new ClientHistoryEntry.Header(
                 ClientHistoryEntry.FORMAT, name, idPrefix, options.speedup(), queue.budget(), queue.eventCursor());
-        ReplayLog log = new ReplayLog(workload, idPrefix, queue.budget());
+        HistoryChecker checker = HistoryChecker.forReplay(workload, options.getToleranceS());
+        MetricsCollector collector = new MetricsCollector(workload);
         long startNanos = System.nanoTime();
         ExecutorService executor = Executors.newSingleThreadExecutor();
         try (HistoryRecorder history = new HistoryRecorder(options.historyFile(), header, clock);
                 JsonLinesWriter eventWriter =
                         options.eventsFile() == null ? null : JsonLinesWriter.createFile(options.eventsFile())) {
+            WorkloadTimeConverter converter = new WorkloadTimeConverter(
+                    options.speedup(), acceptedS -> schedule.getTimings().estimateClusterStartS(acceptedS), entry -> {
+                        checker.checkEntry(entry);
+                        collector.recordEntry(entry);
+                        if (eventWriter != null) {
+                            eventWriter.writeLine(entry.toJson());
+                        }
+                    });
+            ReplayLog log = new ReplayLog(workload, idPrefix, queue.budget(), converter::addEntry);
             Future<SubmitTimings> requests = executor.submit(() -> schedule.sendRequests(client, history, clock));
             followEvents(queue.eventCursor(), log, history, requests);
             SubmitTimings timings = awaitRequests(requests);
             double elapsedS = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 1000.0;
 
-            List<LogEntry> entries = log.convertToWorkloadTime(timings, options.speedup());
-            if (eventWriter != null) {
-                entries.forEach(entry -> eventWriter.writeLine(entry.toJson()));
-            }
-            CheckReport check =
-                    HistoryChecker.forReplay(workload, options.getToleranceS()).checkLog(entries);
-            Metrics metrics = check.violation() == null ? MetricsCollector.measureLog(workload, entries) : null;
+            converter.flushEntries();
+            CheckReport check = checker.finishCheck();
+            Metrics metrics = check.violation() == null ? collector.computeMetrics() : null;
             return new ReplayResult(
                     name,
                     queue.budget(),

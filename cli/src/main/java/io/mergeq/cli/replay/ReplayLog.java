@@ -3,7 +3,6 @@ package io.mergeq.cli.replay;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.simulator.workload.Workload;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,16 +14,17 @@ import java.util.function.Consumer;
 /** The events of one replay, selected from the cluster's log and with the workload's ids. */
 final class ReplayLog {
     private final Map<String, String> workloadIdsByClusterId = new HashMap<>();
-    private final List<LogEntry> entries = new ArrayList<>();
-    private final List<Double> acceptedEpochS = new ArrayList<>();
+    private final Consumer<LogEntry> output;
     private final Set<String> finalChanges = new HashSet<>();
     private final Set<String> chargedBuilds = new HashSet<>();
+    private int acceptedCount;
     private int landedCount;
 
-    ReplayLog(Workload workload, String idPrefix, int clusterBudget) {
+    ReplayLog(Workload workload, String idPrefix, int clusterBudget, Consumer<LogEntry> output) {
+        this.output = output;
         workload.changes().forEach(change -> workloadIdsByClusterId.put(idPrefix + change.id(), change.id()));
         if (clusterBudget != workload.header().budget()) {
-            entries.add(new LogEntry(0, new LogEvent.BudgetChanged(clusterBudget, null)));
+            output.accept(new LogEntry(0, new LogEvent.BudgetChanged(clusterBudget, null)));
         }
     }
 
@@ -36,7 +36,7 @@ final class ReplayLog {
             return;
         }
         if (event instanceof LogEvent.ChangeAccepted) {
-            acceptedEpochS.add(entry.timeS());
+            acceptedCount++;
         } else if (event instanceof LogEvent.BuildFunded funded) {
             chargedBuilds.add(funded.build());
             event = new LogEvent.BuildFunded(
@@ -56,7 +56,8 @@ final class ReplayLog {
             landedCount += event instanceof LogEvent.ChangeLanded ? 1 : 0;
             onVerdict.accept(entry);
         }
-        entries.add(new LogEntry(entry.timeS(), event.mapChangeIds(id -> workloadIdsByClusterId.getOrDefault(id, id))));
+        output.accept(
+                new LogEntry(entry.timeS(), event.mapChangeIds(id -> workloadIdsByClusterId.getOrDefault(id, id))));
     }
 
     /** Returns whether every change is final and every slot of its builds is released. */
@@ -68,19 +69,12 @@ final class ReplayLog {
         return String.format(
                 Locale.ROOT,
                 "%d of %d changes submitted: %d pending, %d landed, %d not landed; %d builds",
-                acceptedEpochS.size(),
+                acceptedCount,
                 workloadIdsByClusterId.size(),
-                acceptedEpochS.size() - finalChanges.size(),
+                acceptedCount - finalChanges.size(),
                 landedCount,
                 finalChanges.size() - landedCount,
                 chargedBuilds.size());
-    }
-
-    List<LogEntry> convertToWorkloadTime(SubmitTimings timings, double speedup) {
-        double startS = timings.estimateClusterStartS(acceptedEpochS);
-        return entries.stream()
-                .map(entry -> new LogEntry(Math.max(0, entry.timeS() - startS) * speedup, entry.event()))
-                .toList();
     }
 
     private List<String> selectOwnIds(List<String> ids) {

@@ -1,6 +1,10 @@
 package io.mergeq.cli.replay;
 
+import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BatchSubmitResponse.SubmitResult;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
@@ -8,22 +12,33 @@ import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workload's submissions and cancellations in time order. Each is sent only after the previous one is acknowledged,
- * which keeps the order of acceptance across a failover: a late copy of a request then has no effect.
+ * A workload's submissions and cancellations in time order. One request is in flight, which keeps the order of
+ * acceptance across a failover: a late copy of a request then has no effect. The submissions that become due meanwhile
+ * form the next request, so the round-trip time does not bound the rate.
  */
-final class RequestSchedule {
+public final class RequestSchedule {
+    private static final int MAX_BATCH_JSON_LENGTH = 64 << 10;
+
     /** A submission, or a cancellation if {@code submission} is null. {@code dueS} is in real seconds. */
-    private record Step(double dueS, String id, @Nullable SubmitRequest submission) {}
+    public record Step(double dueS, String id, @Nullable SubmitRequest submission) {}
 
     private final List<Step> steps = new ArrayList<>();
+    private final Queue<SubmitTimings.Timing> timings = new ConcurrentLinkedQueue<>();
+    private volatile double startEpochS;
 
     /** Validates every request, so that an invalid change is reported before any is submitted. */
-    RequestSchedule(Workload workload, String idPrefix, double speedup) {
+    public RequestSchedule(Workload workload, String idPrefix, double speedup) {
         for (WorkloadChange change : workload.changes()) {
             String id = idPrefix + change.id();
             try {
@@ -50,30 +65,89 @@ final class RequestSchedule {
         steps.sort(Comparator.comparingDouble(Step::dueS));
     }
 
+    public List<Step> getSteps() {
+        return Collections.unmodifiableList(steps);
+    }
+
+    /** Returns the timings of the submissions acknowledged so far. Any thread may call it. */
+    SubmitTimings getTimings() {
+        return new SubmitTimings(startEpochS, List.copyOf(timings));
+    }
+
     SubmitTimings sendRequests(QueueClient client, HistoryRecorder history, Clock clock) throws InterruptedException {
-        List<SubmitTimings.Timing> timings = new ArrayList<>();
-        double startEpochS = clock.millis() / 1000.0;
+        startEpochS = clock.millis() / 1000.0;
         long startNanos = System.nanoTime();
-        for (Step step : steps) {
+        int index = 0;
+        while (index < steps.size()) {
+            Step step = steps.get(index);
             Thread.sleep(Math.max(0, (long) Math.ceil((step.dueS() - getElapsedS(startNanos)) * 1000)));
-            SubmitRequest submission = step.submission();
-            try {
-                if (submission == null) {
-                    history.recordRequest(
-                            ClientHistoryEntry.Operation.CANCEL, step.id(), () -> client.cancelChange(step.id()));
-                } else {
-                    double sentS = getElapsedS(startNanos);
-                    history.recordRequest(
-                            ClientHistoryEntry.Operation.SUBMIT, step.id(), () -> client.submitChange(submission));
-                    timings.add(new SubmitTimings.Timing(step.dueS(), sentS, getElapsedS(startNanos)));
-                }
-            } catch (ApiException e) {
-                if (e.getCode() != ErrorCode.CHANGE_FINAL) {
-                    throw addChangeId(e, step.id());
-                }
+            double sentS = getElapsedS(startNanos);
+            List<Step> batch = steps.subList(index, findBatchEnd(index, sentS));
+            index += batch.size();
+            if (step.submission() == null) {
+                cancelChange(client, history, step.id());
+            } else {
+                submitBatch(client, history, batch);
+                double acknowledgedS = getElapsedS(startNanos);
+                batch.forEach(sent -> timings.add(new SubmitTimings.Timing(sent.dueS(), sentS, acknowledgedS)));
             }
         }
-        return new SubmitTimings(startEpochS, timings);
+        return getTimings();
+    }
+
+    /** Returns the index after the last step that shares a request with the step at {@code startIndex}. */
+    int findBatchEnd(int startIndex, double nowS) {
+        int endIndex = startIndex;
+        int jsonLength = 0;
+        while (endIndex < Math.min(steps.size(), startIndex + ApiLimits.MAX_BATCH_SIZE)) {
+            Step step = steps.get(endIndex);
+            if (step.submission() == null || step.dueS() > nowS) {
+                break;
+            }
+            jsonLength += ApiJson.formatJson(step.submission()).length();
+            if (jsonLength > MAX_BATCH_JSON_LENGTH) {
+                break;
+            }
+            endIndex++;
+        }
+        return Math.max(endIndex, startIndex + 1);
+    }
+
+    private static void submitBatch(QueueClient client, HistoryRecorder history, List<Step> batch) {
+        List<String> ids = batch.stream().map(Step::id).toList();
+        List<SubmitRequest> requests = batch.stream()
+                .map(step -> Objects.requireNonNull(step.submission()))
+                .toList();
+        Map<String, ApiError> errors;
+        try {
+            errors = history.recordRequest(
+                    ClientHistoryEntry.Operation.SUBMIT,
+                    ids,
+                    () -> client.submitChanges(requests).results().stream()
+                            .filter(result -> result.error() != null)
+                            .collect(Collectors.toMap(
+                                    SubmitResult::id, result -> Objects.requireNonNull(result.error()))));
+        } catch (ApiException e) {
+            throw addChangeId(e, ids.get(0) + (ids.size() == 1 ? "" : " and the next " + (ids.size() - 1)));
+        }
+        for (String id : ids) {
+            if (errors.containsKey(id)) {
+                throw addChangeId(new ApiException(errors.get(id)), id);
+            }
+        }
+    }
+
+    private static void cancelChange(QueueClient client, HistoryRecorder history, String id) {
+        try {
+            history.recordRequest(ClientHistoryEntry.Operation.CANCEL, List.of(id), () -> {
+                client.cancelChange(id);
+                return Map.of();
+            });
+        } catch (ApiException e) {
+            if (e.getCode() != ErrorCode.CHANGE_FINAL) {
+                throw addChangeId(e, id);
+            }
+        }
     }
 
     private static double getElapsedS(long startNanos) {

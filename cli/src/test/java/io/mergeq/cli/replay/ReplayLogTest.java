@@ -23,7 +23,10 @@ class ReplayLogTest {
 
     @Test
     void mapsOwnEventsToWorkloadIdsAndTime() {
-        ReplayLog log = new ReplayLog(WORKLOAD, "run-", 20);
+        List<LogEntry> converted = new ArrayList<>();
+        WorkloadTimeConverter converter =
+                new WorkloadTimeConverter(100, new SubmitTimings(1000, TIMINGS)::estimateClusterStartS, converted::add);
+        ReplayLog log = new ReplayLog(WORKLOAD, "run-", 20, converter::addEntry);
         List<LogEntry> verdicts = new ArrayList<>();
         Stream.of(
                         new LogEntry(1001, new LogEvent.ChangeAccepted("run-a", null, null, null)),
@@ -40,7 +43,8 @@ class ReplayLogTest {
 
         assertThat(log.isComplete()).isTrue();
         assertThat(verdicts).extracting(entry -> entry.event().findChangeId()).containsExactly("run-a");
-        assertThat(log.convertToWorkloadTime(new SubmitTimings(1000, TIMINGS), 100))
+        converter.flushEntries();
+        assertThat(converted)
                 .containsExactly(
                         new LogEntry(0, new LogEvent.BudgetChanged(20, null)),
                         new LogEntry(100, new LogEvent.ChangeAccepted("a", null, null, null)),
@@ -49,6 +53,38 @@ class ReplayLogTest {
                                 new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null)),
                         new LogEntry(400, new LogEvent.ChangeCancelled("a", null)),
                         new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null)));
+    }
+
+    @Test
+    void streamsEntriesWithOneOriginOnceTheBufferIsFull() {
+        List<LogEntry> converted = new ArrayList<>();
+        WorkloadTimeConverter converter = new WorkloadTimeConverter(2, acceptedS -> acceptedS.get(0), converted::add);
+        int lastIndex = WorkloadTimeConverter.MAX_BUFFERED_ENTRIES;
+        for (int index = 0; index <= lastIndex; index++) {
+            converter.addEntry(new LogEntry(1000 + index, new LogEvent.ChangeAccepted("a", null, null, null)));
+        }
+        assertThat(converted).hasSize(lastIndex + 1);
+        assertThat(converted.get(lastIndex).timeS()).isEqualTo(2.0 * lastIndex);
+    }
+
+    @Test
+    void batchesDueSubmissionsUpToTheNextCancellation() {
+        List<WorkloadChange> changes = Stream.of(1, 2, 3, 4)
+                .map(timeS -> new WorkloadChange(
+                        "c" + timeS,
+                        timeS,
+                        "author",
+                        List.of("x"),
+                        1,
+                        null,
+                        timeS == 1 ? 3.5 : null,
+                        SimulationSpec.of(60, 0, List.of())))
+                .toList();
+        RequestSchedule schedule = new RequestSchedule(new Workload(WORKLOAD.header(), changes), "", 1);
+        assertThat(schedule.findBatchEnd(0, 2.5)).isEqualTo(2);
+        assertThat(schedule.findBatchEnd(0, 9)).isEqualTo(3);
+        assertThat(schedule.findBatchEnd(3, 9)).isEqualTo(4);
+        assertThat(schedule.findBatchEnd(4, 9)).isEqualTo(5);
     }
 
     @Test
