@@ -57,6 +57,11 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
         return latestConnection;
     }
 
+    /** Returns a new channel to each coordinator, which connects on its first call. The caller shuts them down. */
+    List<ManagedChannel> createChannels() {
+        return addresses.stream().map(channelFactory::createChannel).toList();
+    }
+
     /** Closes the open stream. The event loop must have stopped. */
     @Override
     public void close() {

@@ -1,7 +1,9 @@
 package io.mergeq.worker;
 
+import com.google.common.io.Closer;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,8 +20,9 @@ public final class WorkerNode implements AutoCloseable {
     private final ActivityLog activityLog;
     private final GrpcCoordinatorTransport transport;
     private final Worker worker;
+    private final Closer executorResources = Closer.create();
 
-    private WorkerNode(WorkerConfig config, SessionFile sessionFile) {
+    private WorkerNode(WorkerConfig config, SessionFile sessionFile) throws IOException {
         this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC());
         this.transport = new GrpcCoordinatorTransport(loop, config);
         this.worker = new Worker(
@@ -29,9 +32,18 @@ public final class WorkerNode implements AutoCloseable {
                         loop,
                         new Random(),
                         transport,
-                        new SimulatedExecutor(loop),
+                        createExecutor(config),
                         activityLog,
                         sessionFile::createSessionId));
+    }
+
+    private BuildExecutor createExecutor(WorkerConfig config) throws IOException {
+        if (config.build().isEmpty()) {
+            return new SimulatedExecutor(loop);
+        }
+        LogUploader uploader = executorResources.register(new LogUploader(transport.createChannels()));
+        return executorResources.register(
+                new CommandBuildExecutor(loop, config.build().get(), config.dataDirectory(), config.slots(), uploader));
     }
 
     /**
@@ -63,7 +75,8 @@ public final class WorkerNode implements AutoCloseable {
                 .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
         try (activityLog;
-                transport) {
+                transport;
+                executorResources) {
             loop.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

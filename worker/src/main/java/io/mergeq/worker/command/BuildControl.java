@@ -1,0 +1,79 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.worker.BuildExecutor;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Passes the event loop's requests for one build to the thread that runs it, without blocking the loop. */
+final class BuildControl implements BuildExecutor.RunningBuild {
+    /** The watchdog's deadline precedes the lease's by this fraction of the remaining lease, as killing takes time. */
+    private static final double KILL_MARGIN_FRACTION = 0.05;
+
+    private final EventLoop loop;
+    private final Semaphore signals = new Semaphore(0);
+    private volatile long killAtNs;
+    private volatile boolean cancelled;
+    private volatile boolean aborted;
+
+    BuildControl(EventLoop loop, long deadlineMs) {
+        this.loop = loop;
+        extendDeadline(deadlineMs);
+    }
+
+    @Override
+    public void cancelBuild() {
+        cancelled = true;
+        signals.release();
+    }
+
+    @Override
+    public void abortBuild() {
+        aborted = true;
+        signals.release();
+    }
+
+    @Override
+    public void extendDeadline(long deadlineMs) {
+        // In this order, a pause between the two clock reads can only make the deadline earlier.
+        long nowNs = System.nanoTime();
+        long remainingMs = deadlineMs - loop.getNowMs();
+        killAtNs = nowNs + TimeUnit.MILLISECONDS.toNanos((long) (remainingMs * (1 - KILL_MARGIN_FRACTION)));
+        signals.release();
+    }
+
+    long getKillAtNs() {
+        return killAtNs;
+    }
+
+    boolean isAborted() {
+        return aborted;
+    }
+
+    boolean isStopRequested() {
+        return cancelled || aborted;
+    }
+
+    /** Makes {@link #awaitSignal} return when {@code future} completes. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller reads the result from the original future.
+    void signalOnCompletion(CompletableFuture<?> future) {
+        future.whenComplete((value, error) -> signals.release());
+    }
+
+    /** Blocks until there has been a request or a completion since the last call, or for {@code timeout}. */
+    void awaitSignal(Duration timeout) throws InterruptedException {
+        if (signals.tryAcquire(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+            signals.drainPermits();
+        }
+    }
+
+    /** Blocks for {@code delay}, or until a stop is requested. */
+    void awaitStopRequest(Duration delay) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!isStopRequested() && !Watchdog.hasElapsed(startNs, delay)) {
+            awaitSignal(delay.minusNanos(System.nanoTime() - startNs).plusMillis(1));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.core.BuildRequest;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** The environment of a build command. It inherits only listed variables, because any other may hold a credential. */
+final class BuildEnvironment {
+    private static final Pattern INHERITED_NAME =
+            Pattern.compile("PATH|HOME|USER|LOGNAME|SHELL|TMPDIR|TZ|LANG|LC_[A-Z]+|JAVA_HOME");
+
+    private BuildEnvironment() {}
+
+    static boolean isInherited(String name) {
+        return INHERITED_NAME.matcher(name).matches();
+    }
+
+    /** Returns the variables that describe the build of {@code request}, whose tree is that of {@code commit}. */
+    static Map<String, String> createVariables(BuildRequest request, String commit, Workspace workspace) {
+        return Map.of(
+                "CI", "true",
+                "MERGEQ_BUILD_ID", request.id().toString(),
+                "MERGEQ_CHANGE_ID",
+                        request.changes().isEmpty() ? "" : request.head().id().value(),
+                "MERGEQ_COMMIT", commit,
+                "MERGEQ_MAINLINE_COMMIT", Objects.requireNonNull(request.mainlineCommit()),
+                "MERGEQ_TARGETS_FILE", workspace.getTargetsFile().toString(),
+                "MERGEQ_FAILED_TARGETS_FILE", workspace.getFailedTargetsFile().toString());
+    }
+}

@@ -1,0 +1,11 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildResult;
+import java.util.concurrent.CompletableFuture;
+
+/** Stores the logs of finished builds outside the worker. */
+public interface BuildLogSink {
+    /** Starts to store {@code content}, and returns a future that completes normally once it is stored or dropped. */
+    CompletableFuture<Void> storeLog(BuildId build, BuildResult result, byte[] content);
+}

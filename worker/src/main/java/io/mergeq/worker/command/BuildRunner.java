@@ -1,0 +1,123 @@
+package io.mergeq.worker.command;
+
+import com.google.common.base.Ascii;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.Values;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Takes a build through fetch, merge, checkout and command, on the calling thread. Thread-safe. */
+final class BuildRunner {
+    /** Git's errors for a tree that no worker can check out. */
+    private static final Pattern INVALID_TREE_ERROR = Pattern.compile("error: invalid path|File name too long");
+
+    /** Git's error for a commit that a reachable remote does not have. */
+    private static final String MISSING_COMMIT_ERROR = "not our ref";
+
+    private static final int MAX_MESSAGE_LENGTH = 1_000;
+    private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
+
+    private final BuildConfig config;
+    private final CommitFetcher fetcher;
+    private final ChangeApplier applier;
+    private final WatchdogClient watchdog;
+
+    /** A stack, so that builds use few checkouts, and the most recently updated ones. */
+    private final BlockingDeque<Workspace> freeWorkspaces;
+
+    BuildRunner(
+            BuildConfig config,
+            CommitFetcher fetcher,
+            ChangeApplier applier,
+            WatchdogClient watchdog,
+            List<Workspace> workspaces) {
+        this.config = config;
+        this.fetcher = fetcher;
+        this.applier = applier;
+        this.watchdog = watchdog;
+        this.freeWorkspaces = new LinkedBlockingDeque<>(workspaces);
+    }
+
+    /** Returns the report once no process of the build is left. An exception is an infrastructure error. */
+    BuildReport runBuild(BuildRequest request, BuildControl control, BoundedLog log)
+            throws IOException, InterruptedException {
+        String mainlineCommit = request.mainlineCommit();
+        if (mainlineCommit == null) {
+            throw new IOException("the worker has a build command, but the coordinators have no repository");
+        }
+        log.writeNote("build " + request.id() + " of mainline " + mainlineCommit
+                + request.changes().stream().map(change -> " + " + change.id()).collect(Collectors.joining()));
+        Optional<String> fetchError = fetcher.fetchCommits(request, control);
+        if (control.isStopRequested()) {
+            return createStopReport(control);
+        } else if (fetchError.isPresent()) {
+            // A build that its worker cancels is funded again, and never counts against the change.
+            return createReport(
+                    fetchError.get().contains(MISSING_COMMIT_ERROR) ? BuildResult.LOST : BuildResult.CANCELLED,
+                    "cannot fetch from the repository: " + fetchError.get());
+        }
+        ApplyResult applied = applier.applyChanges(mainlineCommit, request.changes(), 0);
+        ApplyResult.Failure failure = applied.failure();
+        if (failure != null) {
+            return createReport(BuildResult.FAILED, "change " + failure.change() + ": " + failure.message());
+        }
+        Workspace workspace = freeWorkspaces.takeFirst();
+        try {
+            if (!control.isStopRequested()) {
+                workspace.prepareBuild(applied.tip(), config.command(), request.targets());
+            }
+            if (control.isStopRequested()) {
+                return createStopReport(control);
+            }
+            Map<String, String> environment = BuildEnvironment.createVariables(request, applied.tip(), workspace);
+            return toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
+        } catch (GitException e) {
+            if (INVALID_TREE_ERROR.matcher(String.valueOf(e.getMessage())).find()) {
+                return createReport(BuildResult.FAILED, "cannot check out the tree: " + e.getMessage());
+            }
+            throw e;
+        } finally {
+            freeWorkspaces.addFirst(workspace);
+        }
+    }
+
+    private BuildReport toReport(CommandOutcome outcome, Workspace workspace) throws IOException {
+        return switch (outcome.cause()) {
+            case EXITED ->
+                outcome.exitStatus() == 0
+                        ? BuildReport.of(BuildResult.PASSED)
+                        : new BuildReport(
+                                BuildResult.FAILED,
+                                workspace.readFailedTargets(),
+                                "the command exited with status " + outcome.exitStatus());
+            case TIMED_OUT ->
+                new BuildReport(
+                        BuildResult.FAILED,
+                        workspace.readFailedTargets(),
+                        "the command exceeded its timeout of " + Values.formatDuration(config.timeout()));
+            case CANCELLED -> BuildReport.of(BuildResult.CANCELLED);
+            case LEASE_ENDED -> ABORTED;
+        };
+    }
+
+    private static BuildReport createStopReport(BuildControl control) {
+        return control.isAborted() ? ABORTED : BuildReport.of(BuildResult.CANCELLED);
+    }
+
+    /** Creates a report that names no target. {@code message} is truncated, because the report is replicated. */
+    static BuildReport createReport(BuildResult result, String message) {
+        return new BuildReport(result, List.of(), Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
+    }
+}

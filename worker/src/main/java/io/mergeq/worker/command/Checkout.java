@@ -1,0 +1,105 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.git.Git;
+import io.mergeq.git.Mirror;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A working tree that successive builds reuse. Its index and configuration are in a git directory outside the tree. Each
+ * build gets a new {@code .git} of its own, without a remote, so its git commands cannot affect the next checkout.
+ */
+final class Checkout {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Checkout.class);
+    private static final Duration GIT_TIMEOUT = Duration.ofMinutes(30);
+    private static final String SUBMODULE_MODE = "160000 ";
+
+    private final Path directory;
+    private final Path gitDirectory;
+    private final Path objectDirectory;
+    private final Git git;
+
+    Checkout(Path directory, Path gitDirectory, Mirror mirror) {
+        this.directory = directory;
+        this.gitDirectory = gitDirectory;
+        this.objectDirectory = mirror.getDirectory().resolve("objects");
+        this.git = new Git(directory)
+                .withTimeout(GIT_TIMEOUT)
+                .withVariable("GIT_DIR", gitDirectory.toString())
+                .withVariable("GIT_WORK_TREE", directory.toString());
+    }
+
+    /** Makes the working tree equal to {@code commit}, with no other file. */
+    void resetTo(String commit) throws IOException, InterruptedException {
+        if (!tryIncrementalReset(commit)) {
+            deletePaths(gitDirectory, directory);
+            Files.createDirectories(directory);
+            createGitDirectory(gitDirectory, commit);
+            git.runCommand("read-tree", "--reset", "-u", commit);
+        }
+        Path buildGitDirectory = directory.resolve(".git");
+        createGitDirectory(buildGitDirectory, commit);
+        Files.copy(
+                gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+
+    /** Deletes {@code paths} recursively, including read-only directories, and follows no symbolic link. */
+    static void deletePaths(Path... paths) throws IOException, InterruptedException {
+        String script =
+                "rm -rf \"$@\" || { find \"$@\" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf \"$@\"; }";
+        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "sh"));
+        Stream.of(paths).map(Path::toString).forEach(command::add);
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        if (process.waitFor() != 0) {
+            throw new IOException("cannot delete " + List.of(paths));
+        }
+    }
+
+    private boolean tryIncrementalReset(String commit) throws InterruptedException {
+        if (!Files.exists(gitDirectory.resolve("index")) || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+            return false;
+        }
+        try {
+            deletePaths(directory.resolve(".git"));
+            untrackSubmodules();
+            git.runCommand("clean", "-ffdxq");
+            git.runCommand("read-tree", "--reset", "-u", commit);
+            return true;
+        } catch (IOException e) {
+            LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
+            return false;
+        }
+    }
+
+    /** Git does not clean the directory of a submodule that is in the index. */
+    private void untrackSubmodules() throws IOException {
+        if (Files.exists(directory.resolve(".gitmodules"))) {
+            String paths = git.runCommand("ls-files", "--stage", "-z").splitFields().stream()
+                    .filter(entry -> entry.startsWith(SUBMODULE_MODE))
+                    .map(entry -> entry.substring(entry.indexOf('\t') + 1) + "\0")
+                    .collect(Collectors.joining());
+            git.runWithInput(paths, "update-index", "--force-remove", "-z", "--stdin");
+        }
+    }
+
+    /** Writes the minimal layout of gitrepository-layout(5), with a detached HEAD and the mirror's objects. */
+    private void createGitDirectory(Path path, String commit) throws IOException {
+        Files.createDirectories(path.resolve("refs"));
+        Files.writeString(
+                Files.createDirectories(path.resolve("objects/info")).resolve("alternates"), objectDirectory + "\n");
+        Files.writeString(path.resolve("HEAD"), commit + "\n");
+    }
+}

@@ -1,0 +1,164 @@
+package io.mergeq.worker.command;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.api.ApiJson;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.Mirror;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.worker.BuildExecutor;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each build as a shell command in a checkout, on a thread of its own. */
+public final class CommandBuildExecutor implements BuildExecutor, Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommandBuildExecutor.class);
+    private static final int LOG_HEAD_BYTES = 256 << 10;
+    private static final int LOG_TAIL_BYTES = 768 << 10;
+    private static final long LOG_STORE_TIMEOUT_MS = 10_000;
+    private static final long CLOSE_TIMEOUT_MS = 5_000;
+
+    /** After this time without a successful fetch, the build is given up, so that another worker can try. */
+    private static final Duration FETCH_RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Delays the report of an infrastructure error, so that a broken worker does not lose builds in a tight loop. */
+    private static final Duration ERROR_BACKOFF = Duration.ofSeconds(3);
+
+    private final EventLoop loop;
+    private final Path directory;
+    private final BuildLogSink logSink;
+    private final ExecutorService buildThreads = Executors.newCachedThreadPool(createThreadFactory("mergeq-build-%d"));
+    private final ExecutorService fetchThreads;
+    private final BuildRunner runner;
+
+    /** Creates an executor, after killing every build process that an earlier worker on {@code dataDirectory} left. */
+    public CommandBuildExecutor(
+            EventLoop loop, BuildConfig config, Path dataDirectory, int slotCount, BuildLogSink logSink)
+            throws IOException {
+        this(loop, config, dataDirectory, slotCount, logSink, FETCH_RETRY_TIMEOUT);
+    }
+
+    CommandBuildExecutor(
+            EventLoop loop,
+            BuildConfig config,
+            Path dataDirectory,
+            int slotCount,
+            BuildLogSink logSink,
+            Duration fetchRetryTimeout)
+            throws IOException {
+        this.loop = loop;
+        this.logSink = logSink;
+        this.directory =
+                Files.createDirectories(dataDirectory.resolve("builds")).toRealPath();
+        ProcessMarker marker = ProcessMarker.forWorker(directory);
+        marker.killProcesses();
+        Mirror mirror = Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl());
+        this.fetchThreads = Executors.newFixedThreadPool(slotCount, createThreadFactory("mergeq-fetch-%d"));
+        this.runner = new BuildRunner(
+                config,
+                new CommitFetcher(mirror, fetchThreads, new Random(), fetchRetryTimeout),
+                new ChangeApplier(mirror),
+                new WatchdogClient(buildThreads, config.timeout()),
+                IntStream.range(0, slotCount)
+                        .mapToObj(index -> new Workspace(
+                                directory.resolve(Integer.toString(index)), marker.forWorkspace(index), mirror))
+                        .toList());
+    }
+
+    @Override
+    public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
+        BuildControl control = new BuildControl(loop, deadlineMs);
+        loop.handleCompletion(
+                CompletableFuture.supplyAsync(() -> runBuild(request, control), buildThreads), onStopped, error -> {
+                    throw new IllegalStateException("the thread of build " + request.id() + " failed", error);
+                });
+        return control;
+    }
+
+    /** Kills the builds that still run. */
+    @Override
+    public void close() {
+        buildThreads.shutdownNow();
+        fetchThreads.shutdownNow();
+        try {
+            buildThreads.awaitTermination(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            fetchThreads.awaitTermination(CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private BuildReport runBuild(BuildRequest request, BuildControl control) {
+        try {
+            BuildReport report = runLoggedBuild(request, control);
+            if (report.result() == BuildResult.LOST) {
+                LOGGER.warn("Build {} is lost: {}", request.id(), report.message());
+                control.awaitStopRequest(ERROR_BACKOFF);
+            }
+            return report;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return BuildRunner.createReport(BuildResult.LOST, "the worker is shutting down");
+        }
+    }
+
+    private BuildReport runLoggedBuild(BuildRequest request, BuildControl control) throws InterruptedException {
+        try (BoundedLog log =
+                new BoundedLog(directory.resolve(request.id() + ".log"), LOG_HEAD_BYTES, LOG_TAIL_BYTES)) {
+            BuildReport report;
+            try {
+                report = runner.runBuild(request, control, log);
+            } catch (IOException | IllegalArgumentException e) {
+                report = createErrorReport(e);
+            }
+            storeLog(request.id(), report, log);
+            return report;
+        } catch (IOException e) {
+            return createErrorReport(e);
+        }
+    }
+
+    /** Only a failure waits for its log to be stored, so that its author finds the log as soon as the verdict. */
+    private void storeLog(BuildId build, BuildReport report, BoundedLog log) {
+        log.writeNote(
+                ApiJson.formatEnum(report.result()) + (report.message().isEmpty() ? "" : ": " + report.message()));
+        try {
+            CompletableFuture<Void> stored = logSink.storeLog(build, report.result(), log.readContent());
+            if (report.result() == BuildResult.FAILED) {
+                stored.copy()
+                        .completeOnTimeout(null, LOG_STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .join();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Dropping the log of build {}: {}", build, e.toString());
+        }
+    }
+
+    private static BuildReport createErrorReport(Exception error) {
+        return BuildRunner.createReport(BuildResult.LOST, "cannot run the build: " + error.getMessage());
+    }
+
+    private static ThreadFactory createThreadFactory(String nameFormat) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat(nameFormat)
+                .setDaemon(true)
+                .build();
+    }
+}

@@ -1,0 +1,81 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.core.BuildRequest;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the commits of builds, and retries with backoff while the remote is unavailable. */
+final class CommitFetcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommitFetcher.class);
+    private static final long INITIAL_BACKOFF_MS = 250;
+    private static final long MAX_BACKOFF_MS = 15_000;
+
+    private final Mirror mirror;
+    private final Executor threads;
+    private final RandomGenerator random;
+    private final Duration retryTimeout;
+
+    /** Creates a fetcher. A fetch runs on {@code threads} and outlives a cancelled build, as the next one needs it too. */
+    CommitFetcher(Mirror mirror, Executor threads, RandomGenerator random, Duration retryTimeout) {
+        this.mirror = mirror;
+        this.threads = threads;
+        this.random = random;
+        this.retryTimeout = retryTimeout;
+    }
+
+    /**
+     * Blocks until the commits of {@code request} are in the mirror, a stop is requested or {@code retryTimeout} has
+     * passed. Returns the latest error in the last case.
+     */
+    Optional<String> fetchCommits(BuildRequest request, BuildControl control) throws InterruptedException {
+        List<String> commits = new ArrayList<>(List.of(Objects.requireNonNull(request.mainlineCommit())));
+        request.changes()
+                .forEach(change ->
+                        commits.add(GitChange.fromPayload(change.payload()).commit()));
+        long startNs = System.nanoTime();
+        long backoffMs = INITIAL_BACKOFF_MS;
+        while (!control.isStopRequested()) {
+            Optional<String> error = awaitFetch(commits, control);
+            if (error.isEmpty() || Watchdog.hasElapsed(startNs, retryTimeout)) {
+                return error;
+            }
+            if (backoffMs == INITIAL_BACKOFF_MS) {
+                LOGGER.warn("Retrying the fetch of build {}: {}", request.id(), error.get());
+            }
+            control.awaitStopRequest(Duration.ofMillis(random.nextLong(backoffMs / 2, backoffMs)));
+            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> awaitFetch(List<String> commits, BuildControl control) throws InterruptedException {
+        CompletableFuture<Optional<String>> error = CompletableFuture.supplyAsync(() -> tryFetch(commits), threads);
+        control.signalOnCompletion(error);
+        while (!error.isDone() && !control.isStopRequested()) {
+            control.awaitSignal(Duration.ofMillis(MAX_BACKOFF_MS));
+        }
+        // A task that is still queued does not run once its future is complete.
+        error.complete(Optional.empty());
+        return error.join();
+    }
+
+    private Optional<String> tryFetch(List<String> commits) {
+        try {
+            mirror.fetchCommits(commits);
+            return Optional.empty();
+        } catch (GitException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.mergeq.worker.command;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Identifies the processes of a build by their soft {@code RLIMIT_LOCKS}. Linux does not enforce that limit, shows it in
+ * {@code /proc/PID/limits}, and copies it to every descendant. Unlike a process group, a session, a parent or an
+ * environment variable, it survives daemonizing and {@code env -i}; unlike a cgroup or a namespace, it needs no privilege.
+ *
+ * @param first the lowest limit that matches
+ * @param last the highest limit that matches
+ */
+record ProcessMarker(long first, long last) {
+    private static final String LIMIT_NAME = "Max file locks";
+    private static final Pattern SOFT_LIMIT = Pattern.compile(LIMIT_NAME + " +(\\d{1,18}) ");
+    private static final int WORKSPACE_INDEX_BITS = 20;
+    private static final long WORKER_HASH_MASK = (1L << 38) - 1;
+    private static final long MAX_SCAN_INTERVAL_MS = 500;
+
+    /** A process can fork and exit during one scan, so that the scan sees neither it nor its child. */
+    private static final int REQUIRED_EMPTY_SCAN_COUNT = 2;
+
+    /** Returns the marker that matches every build of the worker that owns {@code directory}. */
+    static ProcessMarker forWorker(Path directory) throws IOException {
+        if (!readProcessFile(ProcessHandle.current(), "limits").contains(LIMIT_NAME)) {
+            throw new IOException("a worker with a build command requires Linux: /proc/self/limits is not readable");
+        }
+        Object inode =
+                Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+        long hash = UUID.nameUUIDFromBytes(inode.toString().getBytes(UTF_8)).getLeastSignificantBits();
+        long first = ((hash & WORKER_HASH_MASK) + 1) << WORKSPACE_INDEX_BITS;
+        return new ProcessMarker(first, first + (1L << WORKSPACE_INDEX_BITS) - 1);
+    }
+
+    static ProcessMarker of(long limit) {
+        return new ProcessMarker(limit, limit);
+    }
+
+    ProcessMarker forWorkspace(int index) {
+        return of(first + index);
+    }
+
+    /** Returns the live processes with this marker, except the calling process. */
+    List<ProcessHandle> findProcesses() {
+        long ownPid = ProcessHandle.current().pid();
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.pid() != ownPid && matchesProcess(process) && isRunning(process))
+                .toList();
+    }
+
+    /** Sends SIGKILL to the processes with this marker, and blocks until none is left. */
+    void killProcesses() {
+        long intervalMs = 1;
+        int emptyScanCount = 0;
+        while (emptyScanCount < REQUIRED_EMPTY_SCAN_COUNT) {
+            List<ProcessHandle> processes = findProcesses();
+            if (processes.isEmpty()) {
+                emptyScanCount++;
+            } else {
+                emptyScanCount = 0;
+                processes.forEach(ProcessHandle::destroyForcibly);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMs));
+                intervalMs = Math.min(2 * intervalMs, MAX_SCAN_INTERVAL_MS);
+            }
+        }
+    }
+
+    private boolean matchesProcess(ProcessHandle process) {
+        Matcher matcher = SOFT_LIMIT.matcher(readProcessFile(process, "limits"));
+        if (!matcher.find()) {
+            return false;
+        }
+        long limit = Long.parseLong(matcher.group(1));
+        return first <= limit && limit <= last;
+    }
+
+    /** A zombie has ended, unless only its main thread has exited. */
+    private static boolean isRunning(ProcessHandle process) {
+        String status = readProcessFile(process, "status");
+        return !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    }
+
+    /** Returns an empty string if the process no longer exists. The stream, unlike a channel, ignores interrupts. */
+    private static String readProcessFile(ProcessHandle process, String name) {
+        try (InputStream stream = new FileInputStream("/proc/" + process.pid() + "/" + name)) {
+            return new String(stream.readAllBytes(), ISO_8859_1);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}

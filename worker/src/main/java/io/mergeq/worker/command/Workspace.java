@@ -1,0 +1,77 @@
+package io.mergeq.worker.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.mergeq.git.Mirror;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The directory and the process marker that one build at a time uses. */
+final class Workspace {
+    private static final int MAX_FAILED_TARGETS_BYTES = 64 << 10;
+
+    private final Path directory;
+    private final ProcessMarker marker;
+    private final Mirror mirror;
+
+    Workspace(Path directory, ProcessMarker marker, Mirror mirror) {
+        this.directory = directory;
+        this.marker = marker;
+        this.mirror = mirror;
+    }
+
+    ProcessMarker getMarker() {
+        return marker;
+    }
+
+    Path getCheckoutDirectory() {
+        return directory.resolve("checkout");
+    }
+
+    Path getScriptFile() {
+        return getBuildDirectory().resolve("command");
+    }
+
+    Path getTargetsFile() {
+        return getBuildDirectory().resolve("targets");
+    }
+
+    Path getFailedTargetsFile() {
+        return getBuildDirectory().resolve("failed-targets");
+    }
+
+    /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
+    void prepareBuild(String commit, String command, List<String> targets) throws IOException, InterruptedException {
+        new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror).resetTo(commit);
+        Checkout.deletePaths(getBuildDirectory());
+        Files.createDirectories(getBuildDirectory());
+        Files.writeString(getScriptFile(), command + "\n");
+        Files.write(getTargetsFile(), targets);
+        Files.createFile(getFailedTargetsFile());
+    }
+
+    /** Returns the distinct lines that lie completely within the first 64 KiB of the failed-targets file. */
+    List<String> readFailedTargets() throws IOException {
+        if (!Files.isRegularFile(getFailedTargetsFile(), LinkOption.NOFOLLOW_LINKS)) {
+            return List.of();
+        }
+        try (InputStream stream = Files.newInputStream(getFailedTargetsFile())) {
+            String text = new String(stream.readNBytes(MAX_FAILED_TARGETS_BYTES), UTF_8).replace("\uFEFF", "");
+            String completeLines = stream.read() < 0 ? text : text.substring(0, text.lastIndexOf('\n') + 1);
+            return completeLines
+                    .lines()
+                    .map(String::strip)
+                    .filter(line -> !line.isEmpty())
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    private Path getBuildDirectory() {
+        return directory.resolve("build");
+    }
+}

@@ -1,0 +1,161 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommandBuildExecutorTest {
+    private final Path directory;
+    private final TestRemote remote;
+    private final String mainline;
+
+    CommandBuildExecutorTest(@TempDir Path directory) throws IOException {
+        this.directory = directory;
+        this.remote = new TestRemote(directory);
+        this.mainline = remote.resolveRevision(TestRemote.MAINLINE);
+    }
+
+    @Test
+    void checkoutHoldsTheMainlineAtFundingAndTheChanges() throws IOException {
+        GitChange first = remote.createBranch("first", Map.of("a", "1\n"));
+        GitChange second = remote.createBranch("second", Map.of("b", "2\n"));
+        remote.pushToMainline(Map.of("later", "3\n"));
+        try (ExecutorFixture fixture = createFixture(
+                "echo $MERGEQ_CHANGE_ID é *; git status -s; git log --format=%s; cat \"$MERGEQ_TARGETS_FILE\" >&2")) {
+            ExecutorFixture.StartedBuild build = fixture.startBuild(mainline, first, second);
+
+            assertThat(fixture.getLog(build))
+                    .endsWith(
+                            " + first + second\nsecond é README a b\nChange second\nChange first\nInitial commit\n//a:b\n//目标 c\nmergeq: passed\n");
+            assertThat(build.awaitReport()).isEqualTo(BuildReport.of(BuildResult.PASSED));
+        }
+    }
+
+    @Test
+    void failedBuildNamesTheTargetsThatItWrote() throws IOException {
+        try (ExecutorFixture fixture =
+                createFixture("printf '//目标 c\\r\\n\\n//a:b\\n//a:b' >\"$MERGEQ_FAILED_TARGETS_FILE\"; exit 3")) {
+            assertThat(fixture.startBuild(mainline).awaitReport())
+                    .isEqualTo(new BuildReport(
+                            BuildResult.FAILED, List.of("//目标 c", "//a:b"), "the command exited with status 3"));
+        }
+    }
+
+    @Test
+    void mergeConflictFailsWithoutATarget() throws IOException {
+        GitChange first = remote.createBranch("first", Map.of("README", "1\n"));
+        GitChange second = remote.createBranch("second", Map.of("README", "2\n"));
+        try (ExecutorFixture fixture = createFixture("true")) {
+            assertThat(fixture.startBuild(mainline, first, second).awaitReport())
+                    .isEqualTo(
+                            new BuildReport(BuildResult.FAILED, List.of(), "change second: merge conflict in README"));
+        }
+    }
+
+    @Test
+    void unusualPathsBinariesLinksAndModesAreCheckedOutExactly() throws IOException, InterruptedException {
+        Path script = Files.writeString(directory.resolve("edit.sh"), """
+                printf '\\000\\377\\r\\n' >'./-rf "it" 文件'
+                ln -s /nonexistent/target 'a link'
+                mv README 'READ ME' && chmod +x 'READ ME'
+                """);
+        assertThat(new ProcessBuilder("sh", "-e", script.toString())
+                        .directory(remote.getCloneDirectory().toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        GitChange change =
+                new GitChange("unusual", remote.commitAndPush("unusual", "--amend '$(id)'"), List.of(mainline));
+        try (ExecutorFixture fixture = createFixture(
+                "od -An -tx1 './-rf \"it\" 文件' && readlink 'a link' && test -x 'READ ME' && test ! -e README")) {
+            assertThat(fixture.startBuild(mainline).awaitReport().result()).isEqualTo(BuildResult.FAILED);
+            assertThat(fixture.getLog(fixture.startBuild(mainline, change)))
+                    .endsWith(" 00 ff 0d 0a\n/nonexistent/target\nmergeq: passed\n");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo x >README; echo '*' >.gitignore; mkdir out; git init -q out/nested",
+                "git update-index --skip-worktree README; echo 'B test repository' >README",
+                "mkdir -p out/a; touch out/a/b; chmod 0 out/a out README",
+                "rm -rf .git README; ln -s .. .git; mkdir README",
+                "cd ..; rm -rf checkout; ln -s build checkout",
+                "echo damaged >../git/index"
+            })
+    void buildSeesNothingOfThePreviousBuild(String modification) throws IOException {
+        try (ExecutorFixture fixture = createFixture("LC_ALL=C ls -A; cat README; " + modification)) {
+            for (int index = 0; index < 2; index++) {
+                assertThat(fixture.getLog(fixture.startBuild(mainline)))
+                        .endsWith(mainline + "\n.git\nREADME\nA test repository\nmergeq: passed\n");
+            }
+        }
+    }
+
+    @Test
+    void commandGetsOnlyListedVariablesAndNoRepositoryUrl() throws IOException {
+        try (ExecutorFixture fixture = createFixture("env; git remote -v; grep -r remote.git .")) {
+            String log = fixture.getLog(fixture.startBuild(mainline));
+
+            assertThat(log).contains("\nPATH=").doesNotContain(remote.getUrl());
+            assertThat(log.lines())
+                    .allMatch(
+                            line -> line.matches(
+                                    "mergeq: .*|(PATH|HOME|USER|LOGNAME|SHELL|TMPDIR|TZ|LANG|LC_.*|JAVA_HOME|CI|MERGEQ_.*|PWD|SHLVL|_)=.*"));
+        }
+    }
+
+    @Test
+    void buildWaitsForAnUnavailableRemoteAndCanBeCancelledMeanwhile() throws IOException {
+        Path moved = Files.move(Path.of(remote.getUrl()), directory.resolve("moved"));
+        try (ExecutorFixture fixture = createFixture("true")) {
+            ExecutorFixture.StartedBuild waiting = fixture.startBuild(mainline);
+            ExecutorFixture.StartedBuild cancelled = fixture.startBuild(mainline);
+            assertThatThrownBy(() -> waiting.report().get(500, TimeUnit.MILLISECONDS))
+                    .isInstanceOf(TimeoutException.class);
+            cancelled.control().cancelBuild();
+            assertThat(cancelled.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
+
+            Files.move(moved, Path.of(remote.getUrl()));
+            assertThat(waiting.awaitReport().result()).isEqualTo(BuildResult.PASSED);
+        }
+    }
+
+    @Test
+    void workerCancelsABuildAfterTheFetchRetryTimeout() throws IOException {
+        BuildConfig config =
+                new BuildConfig(directory.resolve("missing").toString(), "true", ExecutorFixture.LONG_DURATION);
+        try (ExecutorFixture fixture =
+                new ExecutorFixture(directory.resolve("worker"), config, Duration.ofMillis(300))) {
+            BuildReport report = fixture.startBuild(mainline).awaitReport();
+
+            assertThat(report.result()).isEqualTo(BuildResult.CANCELLED);
+            assertThat(report.message()).startsWith("cannot fetch from the repository");
+        }
+    }
+
+    private ExecutorFixture createFixture(String command) throws IOException {
+        return new ExecutorFixture(
+                directory.resolve("worker data"),
+                new BuildConfig(remote.getUrl(), command, ExecutorFixture.LONG_DURATION),
+                ExecutorFixture.LONG_DURATION);
+    }
+}

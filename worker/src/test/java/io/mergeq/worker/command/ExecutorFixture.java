@@ -1,0 +1,103 @@
+package io.mergeq.worker.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.git.GitChange;
+import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.worker.BuildExecutor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** A command executor with two slots on a real event loop. */
+final class ExecutorFixture implements AutoCloseable {
+    static final Duration LONG_DURATION = Duration.ofMinutes(10);
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("test-worker");
+    private final Map<BuildId, String> logs = new ConcurrentHashMap<>();
+    private final CommandBuildExecutor executor;
+    private long nextBuildId = 1;
+
+    record StartedBuild(BuildId id, BuildExecutor.RunningBuild control, CompletableFuture<BuildReport> report) {
+        BuildReport awaitReport() {
+            return report.orTimeout(WAIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+        }
+    }
+
+    ExecutorFixture(Path dataDirectory, BuildConfig config, Duration fetchRetryTimeout) throws IOException {
+        BuildLogSink sink = (build, result, content) -> {
+            logs.put(build, new String(content, UTF_8));
+            return CompletableFuture.completedFuture(null);
+        };
+        executor = new CommandBuildExecutor(loop, config, dataDirectory, 2, sink, fetchRetryTimeout);
+    }
+
+    /** Acts as a worker with one build and a 3 s lease. Takes the data directory, URL, command and mainline commit. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        Duration lease = Duration.ofSeconds(3);
+        try (ExecutorFixture fixture = new ExecutorFixture(
+                Path.of(arguments[0]),
+                new BuildConfig(arguments[1], arguments[2], WAIT_TIMEOUT.multipliedBy(2)),
+                LONG_DURATION)) {
+            StartedBuild build = fixture.startBuild(arguments[3]);
+            while (!build.report().isDone()) {
+                fixture.setRemainingLease(build, lease);
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    StartedBuild startBuild(String mainlineCommit, GitChange... changes) {
+        BuildId id = new BuildId(nextBuildId++);
+        List<BuildRequest.TreeChange> tree = Stream.of(changes)
+                .map(change -> new BuildRequest.TreeChange(new ChangeId(change.branch()), change.toPayload()))
+                .toList();
+        BuildRequest request = new BuildRequest(
+                id, BuildKind.SPECULATIVE, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit);
+        CompletableFuture<BuildReport> report = new CompletableFuture<>();
+        return new StartedBuild(
+                id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);
+    }
+
+    void setRemainingLease(StartedBuild build, Duration remaining) {
+        build.control().extendDeadline(loop.getNowMs() + remaining.toMillis());
+    }
+
+    String getLog(StartedBuild build) {
+        build.awaitReport();
+        return Objects.requireNonNull(logs.get(build.id()));
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+        long startNs = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(Watchdog.hasElapsed(startNs, WAIT_TIMEOUT))
+                    .as("timeout before " + description)
+                    .isFalse();
+            Thread.sleep(10);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        executor.close();
+    }
+}

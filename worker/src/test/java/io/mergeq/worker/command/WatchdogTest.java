@@ -1,0 +1,177 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.BuildResult;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Finds a build's processes by their command line, independently of the marker that the watchdog uses. */
+class WatchdogTest {
+    private static final int DESCENDANT_COUNT = 3;
+
+    private final Path directory;
+    private final TestRemote remote;
+    private final String mainline;
+    private final String sleepCommand;
+
+    /** Starts a child, a child in another process group, and an orphan with its own session and no environment. */
+    private final String spawnCommand;
+
+    private final List<Process> workers = new ArrayList<>();
+
+    WatchdogTest(@TempDir Path directory) throws IOException {
+        this.directory = directory;
+        remote = new TestRemote(directory);
+        mainline = remote.resolveRevision(TestRemote.MAINLINE);
+        sleepCommand = "sleep 300." + Integer.toUnsignedString(directory.hashCode());
+        spawnCommand = "SLEEP & bash -c 'set -m; SLEEP &'; (cd /; env -i setsid SLEEP >/dev/null 2>&1 &); "
+                .replace("SLEEP", sleepCommand);
+    }
+
+    @AfterEach
+    void killWorkers() {
+        workers.forEach(worker -> worker.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void passedBuildLeavesNoProcess() throws IOException {
+        try (ExecutorFixture fixture = createFixture(spawnCommand + "sleep 0.2", ExecutorFixture.LONG_DURATION)) {
+            assertThat(fixture.startBuild(mainline).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+            assertThat(countBuildProcesses()).isZero();
+        }
+    }
+
+    @Test
+    void buildThatNeverEndsAndIgnoresSigtermFailsAtItsTimeout() throws IOException {
+        try (ExecutorFixture fixture =
+                createFixture("trap '' TERM; echo started; " + spawnCommand + "wait", Duration.ofSeconds(1))) {
+            ExecutorFixture.StartedBuild build = fixture.startBuild(mainline);
+
+            assertThat(build.awaitReport().result()).isEqualTo(BuildResult.FAILED);
+            assertThat(countBuildProcesses()).isZero();
+            assertThat(fixture.getLog(build))
+                    .endsWith("started\nmergeq: failed: the command exceeded its timeout of 1s\n");
+        }
+    }
+
+    @Test
+    void cancellationEndsOnlyItsOwnTreeAndIsNeverAPass() throws IOException, InterruptedException {
+        try (ExecutorFixture fixture = createFixture(
+                "trap 'echo cleanup; exit 0' TERM; " + spawnCommand + "while :; do sleep 1; done",
+                ExecutorFixture.LONG_DURATION)) {
+            ExecutorFixture.StartedBuild cancelled = fixture.startBuild(mainline);
+            ExecutorFixture.StartedBuild aborted = fixture.startBuild(mainline);
+            awaitProcessCount(2 * DESCENDANT_COUNT);
+
+            cancelled.control().cancelBuild();
+            assertThat(cancelled.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
+            assertThat(countBuildProcesses()).isEqualTo(DESCENDANT_COUNT);
+            assertThat(fixture.getLog(cancelled)).contains("cleanup");
+
+            aborted.control().abortBuild();
+            assertThat(aborted.awaitReport().result()).isEqualTo(BuildResult.LOST);
+            assertThat(countBuildProcesses()).isZero();
+        }
+    }
+
+    @Test
+    void buildThatKillsItsProcessGroupFails() throws IOException {
+        try (ExecutorFixture fixture = createFixture(spawnCommand + "kill -KILL 0", ExecutorFixture.LONG_DURATION)) {
+            assertThat(fixture.startBuild(mainline).awaitReport().message())
+                    .isEqualTo("the command exited with status 137");
+            assertThat(countBuildProcesses()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"KILL", "STOP"})
+    void treeEndsWithoutItsWorker(String signal) throws IOException, InterruptedException {
+        sendSignal(signal, List.of(startWorkerProcess().toHandle()));
+
+        awaitProcessCount(0);
+    }
+
+    @Test
+    void treeEndsWhenTheWorkerAndTheWatchdogAreKilledTogether() throws IOException, InterruptedException {
+        Process worker = startWorkerProcess();
+        List<ProcessHandle> jvms = Stream.concat(
+                        worker.children().flatMap(ProcessHandle::children), Stream.of(worker.toHandle()))
+                .toList();
+        assertThat(jvms).hasSize(2);
+        sendSignal("STOP", jvms);
+        sendSignal("KILL", jvms);
+
+        awaitProcessCount(0);
+    }
+
+    @Test
+    void restartedWorkerKillsTheBuildsOfItsPredecessor() throws IOException, InterruptedException {
+        Process worker = startWorkerProcess();
+        ProcessHandle shell = worker.children().findFirst().orElseThrow();
+        List<ProcessHandle> supervisors = List.of(shell.children().findFirst().orElseThrow(), shell, worker.toHandle());
+        sendSignal("STOP", supervisors);
+        sendSignal("KILL", supervisors);
+        worker.waitFor();
+        assertThat(countBuildProcesses()).isEqualTo(DESCENDANT_COUNT);
+
+        createFixture("true", ExecutorFixture.LONG_DURATION).close();
+        assertThat(countBuildProcesses()).isZero();
+    }
+
+    private Process startWorkerProcess() throws IOException, InterruptedException {
+        Process worker = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ExecutorFixture.class.getName(),
+                        directory.resolve("worker").toString(),
+                        remote.getUrl(),
+                        spawnCommand + "wait",
+                        mainline)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("worker.log").toFile())
+                .start();
+        workers.add(worker);
+        awaitProcessCount(DESCENDANT_COUNT);
+        return worker;
+    }
+
+    private static void sendSignal(String signal, List<ProcessHandle> processes)
+            throws IOException, InterruptedException {
+        for (ProcessHandle process : processes) {
+            assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+        }
+    }
+
+    private void awaitProcessCount(int expectedCount) throws InterruptedException {
+        ExecutorFixture.waitUntil(expectedCount + " build processes run", () -> countBuildProcesses() == expectedCount);
+    }
+
+    private long countBuildProcesses() {
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info().commandLine().orElse("").endsWith("/" + sleepCommand))
+                .count();
+    }
+
+    private ExecutorFixture createFixture(String command, Duration timeout) throws IOException {
+        return new ExecutorFixture(
+                directory.resolve("worker"),
+                new BuildConfig(remote.getUrl(), command, timeout),
+                ExecutorFixture.LONG_DURATION);
+    }
+}
