@@ -26,6 +26,10 @@ final class NodeOptions {
         Timings timings = config.timings();
         return new ControlSettings(
                 config.nodeId(),
+                config.peers().stream()
+                        .map(Peer::id)
+                        .filter(id -> !id.equals(config.nodeId()))
+                        .toList(),
                 config.budget(),
                 policy,
                 timings.leaseDuration().toMillis(),

@@ -69,20 +69,24 @@ final class BuildManager {
         }
     }
 
-    /** Releases the slot of {@code build}. A build that was cancelled without a request is recorded as lost. */
-    void finishBuild(Build build, BuildReport workerReport) {
+    /**
+     * Releases the slot of {@code build}. A build that was cancelled without a request is recorded as lost.
+     *
+     * @param mayBeCausedByBuild false if the worker shut down, or was already silent at funding
+     */
+    void finishBuild(Build build, BuildReport workerReport, boolean mayBeCausedByBuild) {
         boolean cancelledWithoutRequest = workerReport.result() == BuildResult.CANCELLED
                 && build.getRecord().state() == BuildState.RUNNING;
         BuildReport report = cancelledWithoutRequest
                 ? new BuildReport(BuildResult.LOST, List.of(), workerReport.message())
                 : workerReport;
-        boolean otherBuildsCompleted =
-                state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
+        boolean attributable = mayBeCausedByBuild
+                && state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
         if (report.result().isConclusive()) {
             state.lastConclusiveResultAtMs = state.timeMs;
         }
         build.getHead().removeBuild(build);
-        build.recordCompletion(new BuildCompletion(report, state.timeMs, otherBuildsCompleted));
+        build.recordCompletion(new BuildCompletion(report, state.timeMs, attributable));
         build.getHead().addBuild(build);
         state.ledger.releaseSlot(build);
         state.events.add(new QueueEvent.BuildFinished(build.getSpec(), report));

@@ -35,14 +35,27 @@ public sealed interface Command {
     /** Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. */
     record FailChange(ChangeId change, @Nullable ChangeId conflictsWith) implements Command {}
 
-    /** Opens a worker session. It has no effect on a session that is open. */
-    record OpenSession(SessionId session, String workerName, int slotCount) implements Command {}
+    /** Opens a worker session. It has no effect on a session that is open, and is rejected for a recently closed one. */
+    record OpenSession(SessionId session, String workerName, int slotCount, long leaseMs) implements Command {
+        /** Opens the session of an in-process worker, which needs no lease. */
+        public OpenSession(SessionId session, String workerName, int slotCount) {
+            this(session, workerName, slotCount, 0);
+        }
+    }
 
     /** Sets or clears suspicion. Suspicion makes the session's builds cancelling; they stay charged. */
     record SetSessionSuspected(SessionId session, boolean suspected) implements Command {}
 
-    /** Closes a session whose builds have all stopped, by lease expiry or shutdown, and releases them as lost. */
-    record CloseSession(SessionId session) implements Command {}
+    /**
+     * Closes a session whose builds have all stopped, by lease expiry or shutdown, and releases them as lost.
+     *
+     * @param silentSinceMs when the worker stopped responding, if known; a build funded later did not cause its loss
+     */
+    record CloseSession(SessionId session, @Nullable Long silentSinceMs) implements Command {
+        public CloseSession(SessionId session) {
+            this(session, null);
+        }
+    }
 
     /** Sets the requested budget. A lower one takes effect as slots are released. */
     record SetBudget(int budget, String actor) implements Command {}

@@ -20,6 +20,7 @@ public record QueueSnapshot(
         Map<FinalState, Long> finalCounts,
         @Nullable LandingPause landingPause,
         List<WorkerSession> sessions,
+        List<SessionId> closedSessions,
         List<String> drainedWorkers,
         List<Change> changes,
         List<BuildRecord> orphanedBuilds) {

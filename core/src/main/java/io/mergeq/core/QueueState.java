@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable replicated state, shared by the managers of one state machine. */
@@ -19,6 +21,9 @@ final class QueueState implements QueueView {
     final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
     final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
     final ChangeHistory history;
+
+    /** The most recently closed sessions, oldest first. */
+    final Set<SessionId> closedSessions = new LinkedHashSet<>();
 
     /** The events of the command being applied. */
     final List<QueueEvent> events = new ArrayList<>();
@@ -54,6 +59,11 @@ final class QueueState implements QueueView {
     @Override
     public SlotLedger getLedger() {
         return ledger;
+    }
+
+    @Override
+    public long getLastBuildId() {
+        return nextBuildId - 1;
     }
 
     @Override

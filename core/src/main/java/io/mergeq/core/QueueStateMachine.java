@@ -90,7 +90,7 @@ public final class QueueStateMachine {
         } else if (command instanceof Command.SetSessionSuspected suspicion) {
             sessions.setSessionSuspected(suspicion.session(), suspicion.suspected());
         } else if (command instanceof Command.CloseSession close) {
-            sessions.closeSession(close.session());
+            sessions.closeSession(close);
         } else if (command instanceof Command.InitializeQueue initialize) {
             controls.initializeQueue(initialize.budget());
         } else if (command instanceof Command.SetBudget setBudget) {

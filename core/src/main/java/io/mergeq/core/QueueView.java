@@ -17,6 +17,9 @@ public interface QueueView {
     /** Returns the budget, the worker sessions and the builds that hold slots. */
     SlotLedger getLedger();
 
+    /** Returns the value of the most recently assigned build id, or 0. */
+    long getLastBuildId();
+
     /** Returns the number of changes that ended in {@code state}. */
     long getFinalCount(FinalState state);
 

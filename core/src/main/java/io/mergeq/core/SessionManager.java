@@ -5,9 +5,13 @@ import static io.mergeq.core.Rejection.Reason.UNKNOWN_BUILD;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_SESSION;
 
 import java.util.List;
+import java.util.Objects;
 
 /** Applies the lifecycle of worker sessions and their build reports. */
 final class SessionManager {
+    /** A delayed {@code OpenSession} can reopen an older session, which holds slots until it is closed again. */
+    static final int MAX_CLOSED_SESSIONS = 4_096;
+
     private final QueueState state;
     private final BuildManager builds;
     private final VerdictManager verdicts;
@@ -23,9 +27,12 @@ final class SessionManager {
             throw new CommandRejectedException(
                     INVALID_ARGUMENT, "slotCount must be at least 1, got " + command.slotCount());
         }
+        if (state.closedSessions.contains(command.session())) {
+            throw new CommandRejectedException(UNKNOWN_SESSION, "session " + command.session() + " is closed");
+        }
         if (state.ledger.findSession(command.session()) == null) {
-            WorkerSession session =
-                    new WorkerSession(command.session(), command.workerName(), command.slotCount(), false);
+            WorkerSession session = new WorkerSession(
+                    command.session(), command.workerName(), command.slotCount(), command.leaseMs(), false);
             state.ledger.putSession(session);
             state.events.add(new QueueEvent.SessionOpened(session));
         }
@@ -36,7 +43,8 @@ final class SessionManager {
         if (current.suspected() == suspected) {
             return;
         }
-        WorkerSession updated = new WorkerSession(id, current.workerName(), current.slotCount(), suspected);
+        WorkerSession updated =
+                new WorkerSession(id, current.workerName(), current.slotCount(), current.leaseMs(), suspected);
         state.ledger.putSession(updated);
         state.events.add(new QueueEvent.SessionSuspicionChanged(updated));
         if (suspected) {
@@ -46,12 +54,18 @@ final class SessionManager {
         }
     }
 
-    void closeSession(SessionId id) throws CommandRejectedException {
+    void closeSession(Command.CloseSession command) throws CommandRejectedException {
+        SessionId id = command.session();
         WorkerSession session = requireSession(id);
+        state.closedSessions.add(id);
+        if (state.closedSessions.size() > MAX_CLOSED_SESSIONS) {
+            state.closedSessions.remove(state.closedSessions.iterator().next());
+        }
+        long silentSinceMs = Objects.requireNonNullElse(command.silentSinceMs(), Long.MAX_VALUE);
         BuildReport report = new BuildReport(
                 BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
         for (Build build : state.ledger.getSessionBuilds(id)) {
-            finishBuild(build, report);
+            finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs);
         }
         state.ledger.removeSession(id);
         state.events.add(new QueueEvent.SessionClosed(session));
@@ -63,11 +77,11 @@ final class SessionManager {
             throw new CommandRejectedException(
                     UNKNOWN_BUILD, "build " + command.build() + " does not belong to session " + command.session());
         }
-        finishBuild(build, command.report());
+        finishBuild(build, command.report(), command.report().result() != BuildResult.CANCELLED);
     }
 
-    private void finishBuild(Build build, BuildReport report) {
-        builds.finishBuild(build, report);
+    private void finishBuild(Build build, BuildReport report, boolean mayBeCausedByBuild) {
+        builds.finishBuild(build, report, mayBeCausedByBuild);
         verdicts.scheduleEvaluation(build.getHead());
     }
 

@@ -36,6 +36,7 @@ final class SnapshotConverter {
                 Map.copyOf(state.finalCounts),
                 state.landingPause,
                 state.ledger.getSessions(),
+                List.copyOf(state.closedSessions),
                 List.copyOf(state.ledger.getDrainedWorkers()),
                 changes,
                 orphanedBuilds);
@@ -53,6 +54,7 @@ final class SnapshotConverter {
         state.ledger.setBudget(snapshot.budget());
         snapshot.drainedWorkers().forEach(name -> state.ledger.setWorkerDrained(name, true));
         snapshot.sessions().forEach(state.ledger::putSession);
+        state.closedSessions.addAll(snapshot.closedSessions());
         List<Build> builds = new ArrayList<>();
         for (QueueSnapshot.Change change : snapshot.changes()) {
             builds.addAll(restoreChange(change, state).getBuilds());

@@ -101,7 +101,7 @@ public final class VerdictRules {
         BuildCompletion completion = build.getRecord().completion();
         return completion != null
                 && completion.report().result() == BuildResult.LOST
-                && completion.otherBuildsCompleted()
+                && completion.attributable()
                 && build.isEligibleForLanding();
     }
 

@@ -1,9 +1,12 @@
 package io.mergeq.worker;
 
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
 import io.mergeq.core.SessionId;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,16 +17,19 @@ import org.slf4j.LoggerFactory;
  */
 final class Session {
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+    private static final BuildReport SHUTDOWN_REPORT =
+            new BuildReport(BuildResult.CANCELLED, List.of(), "the worker shut down");
 
     private final SessionId id;
     private final EventLoop loop;
     private final ActivityRecorder recorder;
     private final Consumer<WorkerMessage> sender;
     private final Runnable onEnded;
-    private final Lease lease;
+    private final Lease lease = new Lease();
     private final SessionBuilds builds;
     private EventLoop.Timer leaseTimer = () -> {};
     private boolean ending;
+    private boolean shuttingDown;
 
     /** Creates a session that calls {@code onEnded} once, when it is ending and no build runs. */
     Session(WorkerEnvironment environment, Consumer<WorkerMessage> sender, Runnable onEnded) {
@@ -32,7 +38,6 @@ final class Session {
         this.recorder = environment.recorder();
         this.sender = sender;
         this.onEnded = onEnded;
-        this.lease = new Lease(loop.getNowMs());
         this.builds = new SessionBuilds(id, environment.executor(), recorder, this::handleReport);
     }
 
@@ -65,7 +70,15 @@ final class Session {
         }
     }
 
-    void endSession(String reason) {
+    /** Ends the session. Its builds are reported as cancelled, so that their loss counts against no change. */
+    void shutDown() {
+        if (!ending) {
+            shuttingDown = true;
+            endSession("the worker is shutting down");
+        }
+    }
+
+    private void endSession(String reason) {
         if (!ending) {
             ending = true;
             LOGGER.info("Session {} is ending: {}", id, reason);
@@ -99,7 +112,8 @@ final class Session {
     }
 
     private void handleReport(WorkerMessage.ReportBuild report) {
-        sender.accept(report);
+        boolean aborted = shuttingDown && report.report().result() == BuildResult.LOST;
+        sender.accept(aborted ? new WorkerMessage.ReportBuild(id, report.build(), SHUTDOWN_REPORT) : report);
         notifyIfEnded();
     }
 

@@ -50,7 +50,7 @@ public final class Worker {
     public void requestShutdown() {
         shuttingDown = true;
         if (session != null) {
-            session.endSession("the worker is shutting down");
+            session.shutDown();
         }
     }
 
@@ -88,7 +88,7 @@ public final class Worker {
                 shutdown.complete(null);
             }
         } else if (message instanceof CoordinatorMessage.GrantLease) {
-            // A delayed opening heartbeat can reopen a closed session.
+            // A delayed opening heartbeat can open a session after the worker has ended it.
             unclosedSessions.add(message.session());
         }
     }

@@ -38,13 +38,17 @@ class DataDirectoryTest {
     }
 
     @Test
-    void previousSessionIsFoundOnlyByTheSameWorkerInTheSameDirectory() throws IOException {
-        SessionId session = new SessionFile(directory, "w1").createSessionId();
+    void previousSessionIsFoundOnlyByTheSameWorkerInTheSameDirectoryAndBoot() throws IOException {
+        SessionId session = new SessionFile(directory, "w1", "boot-1").createSessionId();
         Path copy = Files.createDirectory(directory.resolve("copy"));
         Files.copy(directory.resolve("session"), copy.resolve("session"));
 
-        assertThat(new SessionFile(directory, "w1").findPreviousSession()).contains(session);
-        assertThat(new SessionFile(directory, "w2").findPreviousSession()).isEmpty();
-        assertThat(new SessionFile(copy, "w1").findPreviousSession()).isEmpty();
+        assertThat(new SessionFile(directory, "w1", "boot-1").findPreviousSession())
+                .contains(session);
+        assertThat(new SessionFile(directory, "w2", "boot-1").findPreviousSession())
+                .isEmpty();
+        assertThat(new SessionFile(directory, "w1", "boot-2").findPreviousSession())
+                .isEmpty();
+        assertThat(new SessionFile(copy, "w1", "boot-1").findPreviousSession()).isEmpty();
     }
 }

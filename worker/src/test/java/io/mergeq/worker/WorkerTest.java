@@ -132,13 +132,12 @@ class WorkerTest {
     }
 
     @Test
-    void sessionThatMayHaveExpiredBeforeItsFirstGrantIsNotUsed() throws IOException {
+    void buildReleasedBeforeTheFirstGrantIsNotStarted() throws IOException {
         fixture.loop.advanceTime(70_000);
-        deliverGrant(70_000, BUILD);
+        deliverGrant(70_000);
         deliverStart(1);
 
         assertThat(readActivity("build_started")).isEmpty();
-        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
     }
 
     @Test

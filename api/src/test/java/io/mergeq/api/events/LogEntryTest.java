@@ -26,7 +26,7 @@ class LogEntryTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final ChangeSpec CHANGE =
             new ChangeSpec(new ChangeId("old-b"), "author", "", List.of("t"), 1, new ChangeId("old-a"));
-    private static final WorkerSession SESSION = new WorkerSession(new SessionId("s"), "w", 4, true);
+    private static final WorkerSession SESSION = new WorkerSession(new SessionId("s"), "w", 4, 60_000, true);
     private static final BuildSpec BUILD = new BuildSpec(
             new BuildId(3),
             CHANGE.id(),

@@ -8,6 +8,7 @@ import io.mergeq.core.BuildState;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.SlotLedger;
+import io.mergeq.core.WorkerSession;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.HashMap;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Tells the workers that are connected to this coordinator what the committed state asks of them. It needs no leadership:
@@ -63,21 +63,20 @@ final class BuildDispatcher {
      * Sends the lease with the session's full build list, then the running builds that the worker does not know. The local
      * state must include every entry that was committed before {@code heartbeat} was sent.
      */
-    void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat, long leaseMs) {
+    void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
+        WorkerSession session = getLedger().findSession(heartbeat.session());
+        if (session == null) {
+            return;
+        }
         List<Build> builds = getLedger().getSessionBuilds(heartbeat.session());
-        long lastBuildId = Stream.concat(
-                        heartbeat.knownBuilds().stream(), builds.stream().map(Build::getId))
-                .mapToLong(BuildId::value)
-                .max()
-                .orElse(0);
         Map<Boolean, List<Build>> buildsByRunning =
                 builds.stream().collect(Collectors.partitioningBy(BuildDispatcher::isRunning));
         List<Build> runningBuilds = buildsByRunning.getOrDefault(true, List.of());
         stream.sendMessage(new CoordinatorMessage.GrantLease(
                 heartbeat.session(),
                 heartbeat.sentAtMs(),
-                leaseMs,
-                lastBuildId,
+                session.leaseMs(),
+                store.getView().getLastBuildId(),
                 runningBuilds.stream().map(Build::getId).toList(),
                 buildsByRunning.getOrDefault(false, List.of()).stream()
                         .map(Build::getId)

@@ -1,10 +1,17 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
 import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.replication.ReplicatedLog;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,12 +25,13 @@ public final class Controller {
     private final EventLoop loop;
     private final ReplicatedLog<Proposal> log;
     private final QueueReplica replica;
-    private final Function<String, LeaderService> peersById;
+    private final Function<String, PeerService> peersById;
     private final BuildDispatcher dispatcher;
     private final EventWaiters eventWaiters;
     private final QueueService queueService;
     private final WorkerGateway workerGateway;
-    private final LeaderService peerService;
+    private final PeerService peerService = new LocalPeerService();
+    private @Nullable ClockSynchronizer clockSynchronizer;
     private @Nullable LeaderTerm leaderTerm;
 
     public Controller(
@@ -31,7 +39,7 @@ public final class Controller {
             EventLoop loop,
             ReplicatedLog<Proposal> log,
             QueueReplica replica,
-            Function<String, LeaderService> peersById) {
+            Function<String, PeerService> peersById) {
         this.settings = settings;
         this.loop = loop;
         this.log = log;
@@ -39,11 +47,11 @@ public final class Controller {
         this.peersById = peersById;
         this.dispatcher = new BuildDispatcher(replica.getStore());
         this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory());
-        LeaderService leader = new LeaderRouter(settings.nodeId(), this::findLeader);
+        LeaderService leader =
+                new LeaderRouter(loop, log, id -> id.equals(settings.nodeId()) ? peerService : peersById.apply(id));
         CommandBatcher commands = new CommandBatcher(loop, leader::executeCommands);
         this.queueService = new ReplicatedQueueService(loop, log, replica, commands, eventWaiters);
-        this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher);
-        this.peerService = new LeaderRouter(settings.nodeId(), this::findLocalLeader);
+        this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
     }
 
     /** Starts reacting to the replica. Any thread may call it. */
@@ -60,19 +68,36 @@ public final class Controller {
     }
 
     /** Returns the handler of forwarded requests, which never forwards them again. */
-    public LeaderService getPeerService() {
+    public PeerService getPeerService() {
         return peerService;
     }
 
-    private Optional<LeaderService> findLocalLeader() {
-        return Optional.ofNullable(leaderTerm);
+    private void startTerm(long term) {
+        LOGGER.info("{} leads in term {}", settings.nodeId(), term);
+        leaderTerm = new LeaderTerm(term, loop, log, replica, settings);
+        leaderTerm.start();
     }
 
-    private Optional<LeaderService> findLeader() {
-        return findLocalLeader()
-                .or(() -> log.findLeaderId()
-                        .filter(id -> !id.equals(settings.nodeId()))
-                        .map(peersById));
+    private final class LocalPeerService implements PeerService {
+        @Override
+        public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+            return leaderTerm == null ? refuseCall() : leaderTerm.executeCommands(commands);
+        }
+
+        @Override
+        public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
+            return leaderTerm == null ? refuseCall() : leaderTerm.renewLeases(sessions);
+        }
+
+        @Override
+        public CompletableFuture<Long> readWallTime() {
+            return CompletableFuture.completedFuture(replica.getClock().getWallTimeMs());
+        }
+
+        private <T> CompletableFuture<T> refuseCall() {
+            return CompletableFuture.failedFuture(new ServiceUnavailableException(
+                    ServiceUnavailableException.Reason.UNAVAILABLE, settings.nodeId() + " does not lead"));
+        }
     }
 
     private final class ReplicaListener implements QueueReplica.Listener {
@@ -91,6 +116,9 @@ public final class Controller {
 
         @Override
         public void observeLeadershipChange() {
+            if (clockSynchronizer != null) {
+                clockSynchronizer.stop();
+            }
             if (leaderTerm != null) {
                 LOGGER.info("{} no longer leads", settings.nodeId());
                 leaderTerm.stop();
@@ -98,9 +126,10 @@ public final class Controller {
             }
             Long term = replica.getLeaderTerm();
             if (term != null) {
-                LOGGER.info("{} leads in term {}", settings.nodeId(), term);
-                leaderTerm = new LeaderTerm(term, loop, log, replica, settings);
-                leaderTerm.start();
+                List<PeerService> peers =
+                        settings.peerIds().stream().map(peersById).toList();
+                clockSynchronizer = new ClockSynchronizer(loop, replica.getClock(), peers, () -> startTerm(term));
+                clockSynchronizer.start();
             }
         }
     }

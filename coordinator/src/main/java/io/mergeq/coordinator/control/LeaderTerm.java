@@ -36,7 +36,12 @@ final class LeaderTerm implements LeaderService {
         this.commands = new CommandBatcher(loop, this::proposeEntry);
         this.planning = new PlanningLoop(loop, clock, replica.getPlanner(), commands);
         this.leases = new LeaseManager(
-                loop, settings, replica.getStore().getView().getLedger(), () -> log.confirmLeadership(term), commands);
+                loop,
+                clock,
+                settings,
+                replica.getStore().getView().getLedger(),
+                () -> log.confirmLeadership(term),
+                commands);
     }
 
     void start() {
@@ -56,12 +61,17 @@ final class LeaderTerm implements LeaderService {
 
     @Override
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> batch) {
-        return commands.executeCommands(batch);
+        return commands.executeCommands(batch.stream().map(this::addLeaderState).toList());
     }
 
     @Override
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return log.confirmLeadership(term).thenApplyAsync(unused -> grantLeases(sessions), loop);
+    }
+
+    /** Adds to a forwarded command what only the leader knows. */
+    private Command addLeaderState(Command command) {
+        return command instanceof Command.CloseSession close ? leases.createCloseCommand(close.session()) : command;
     }
 
     private RenewalResult grantLeases(List<SessionId> sessions) {

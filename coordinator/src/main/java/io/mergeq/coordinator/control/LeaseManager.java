@@ -4,8 +4,10 @@ import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.SlotLedger;
+import io.mergeq.core.WorkerSession;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,15 +28,23 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaseManager {
     static final long TICK_MS = 250;
+
+    /** Twice the workers' heartbeat interval: a worker that is alive renews again within this time. */
+    private static final long MAX_RENEWAL_GAP_MS = 1_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
 
     private final EventLoop loop;
+    private final QueueClock clock;
     private final ControlSettings settings;
     private final SlotLedger ledger;
     private final Supplier<CompletableFuture<Void>> leadershipCheck;
     private final CommandExecutor commands;
     /** The tick of each session's last renewal, oldest first. A session leaves this map when its expiry is decided. */
     private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
+
+    /** The queue's time at each open session's last renewal in this term. */
+    private final Map<SessionId, Long> renewalTimesMs = new HashMap<>();
 
     private final Set<SessionId> expiredSessions = new LinkedHashSet<>();
     private final Set<SessionId> sessionsWithProposal = new HashSet<>();
@@ -44,11 +54,13 @@ final class LeaseManager {
     /** Starts the lease timer of every session in {@code ledger}, which must reflect all earlier terms. */
     LeaseManager(
             EventLoop loop,
+            QueueClock clock,
             ControlSettings settings,
             SlotLedger ledger,
             Supplier<CompletableFuture<Void>> leadershipCheck,
             CommandExecutor commands) {
         this.loop = loop;
+        this.clock = clock;
         this.settings = settings;
         this.ledger = ledger;
         this.leadershipCheck = leadershipCheck;
@@ -61,6 +73,7 @@ final class LeaseManager {
             renewalTicks.put(opened.session().id(), tickCount);
         } else if (event instanceof QueueEvent.SessionClosed closed) {
             renewalTicks.remove(closed.session().id());
+            renewalTimesMs.remove(closed.session().id());
             expiredSessions.remove(closed.session().id());
         }
     }
@@ -74,11 +87,18 @@ final class LeaseManager {
                 continue;
             }
             renewalTicks.put(id, tickCount);
-            if (isSuspected(id)) {
+            renewalTimesMs.put(id, clock.getNowMs());
+            if (getSession(id).suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, false));
             }
         }
-        return new RenewalResult(settings.leaseMs(), endedSessions);
+        return new RenewalResult(endedSessions);
+    }
+
+    /** Returns the command that closes session {@code id}. One that never renewed in this term was silent throughout. */
+    Command createCloseCommand(SessionId id) {
+        Long renewalTimeMs = renewalTimesMs.get(id);
+        return new Command.CloseSession(id, renewalTimeMs == null ? 0 : renewalTimeMs + MAX_RENEWAL_GAP_MS);
     }
 
     /** Must be called at intervals of at least {@link #TICK_MS}. */
@@ -96,22 +116,22 @@ final class LeaseManager {
             SessionId id = entry.getKey();
             // The renewal may have arrived just before the tick that followed it.
             long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
-            if (silenceMs >= settings.leaseMs() + settings.leaseMarginMs()) {
+            if (silenceMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
                 expiredSessions.add(id);
             } else if (silenceMs < settings.suspicionTimeoutMs()) {
                 break;
-            } else if (!isSuspected(id)) {
+            } else if (!getSession(id).suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));
             }
         }
         for (SessionId id : expiredSessions) {
             renewalTicks.remove(id);
-            proposeCommand(id, new Command.CloseSession(id));
+            proposeCommand(id, createCloseCommand(id));
         }
     }
 
-    private boolean isSuspected(SessionId id) {
-        return Objects.requireNonNull(ledger.findSession(id)).suspected();
+    private WorkerSession getSession(SessionId id) {
+        return Objects.requireNonNull(ledger.findSession(id));
     }
 
     /** Proposes one command per session at a time. A later tick or renewal repeats one that is skipped or fails. */

@@ -1,29 +1,36 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.protocol.loop.EventLoop;
-import java.time.Clock;
+import java.time.InstantSource;
 
 /**
- * The time that a leader stamps on entries, in epoch milliseconds.
- *
- * <p>The wall clock is read once, at start; afterwards time advances with the monotonic clock. Every applied entry raises
- * the time to at least its stamp, so a new leader continues from its predecessor's time and a duration that spans a
- * failover is too short by at most one commit latency.
+ * The time that a leader stamps on entries, in epoch milliseconds. It advances with the monotonic clock and never moves
+ * back, so only two sources may raise it: the stamp of an applied entry, and a time that a majority of the coordinators'
+ * wall clocks have reached ({@link ClockSynchronizer}).
  */
 final class QueueClock {
     private final EventLoop loop;
+    private final InstantSource wallClock;
+    private final long initialWallOffsetMs;
     private long offsetMs;
 
-    QueueClock(EventLoop loop, Clock wallClock) {
+    QueueClock(EventLoop loop, InstantSource wallClock) {
         this.loop = loop;
-        this.offsetMs = wallClock.millis() - loop.getNowMs();
+        this.wallClock = wallClock;
+        this.initialWallOffsetMs = wallClock.millis() - loop.getNowMs();
+        this.offsetMs = -loop.getNowMs();
     }
 
     long getNowMs() {
         return loop.getNowMs() + offsetMs;
     }
 
-    void observeTime(long entryTimeMs) {
-        offsetMs = Math.max(offsetMs, entryTimeMs - loop.getNowMs());
+    /** Returns this node's wall time, without any net forward step since the process started. */
+    long getWallTimeMs() {
+        return Math.min(wallClock.millis(), loop.getNowMs() + initialWallOffsetMs);
+    }
+
+    void observeTime(long timeMs) {
+        offsetMs = Math.max(offsetMs, timeMs - loop.getNowMs());
     }
 }

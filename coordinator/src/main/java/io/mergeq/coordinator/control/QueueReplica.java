@@ -10,7 +10,7 @@ import io.mergeq.protocol.storage.LogEntry;
 import io.mergeq.protocol.storage.LogEntryCodec;
 import io.mergeq.replication.CommittedEntry;
 import java.nio.file.Path;
-import java.time.Clock;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ public final class QueueReplica {
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
 
-    public QueueReplica(EventLoop loop, Clock wallClock, QueueStore store, Policy policy) {
+    public QueueReplica(EventLoop loop, InstantSource wallClock, QueueStore store, Policy policy) {
         this.store = store;
         this.clock = new QueueClock(loop, wallClock);
         this.planner = new RebuildingPlanner(() -> policy.createPlanner(

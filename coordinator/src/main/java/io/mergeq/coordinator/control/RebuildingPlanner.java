@@ -6,60 +6,81 @@ import io.mergeq.core.Transition;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A planner that is rebuilt from replicated state when it throws. Every coordinator passes its planner the same
- * transitions, so a defect in a planner would otherwise stop all of them, and again at each replay of the log.
+ * A planner that is discarded when it throws, and rebuilt from replicated state when it is next needed. Every coordinator
+ * passes its planner the same transitions, so a defect in a planner or in its construction would otherwise stop all of
+ * them, and again at each replay of the log.
  */
 final class RebuildingPlanner implements Planner {
-    private static final long RETRY_DELAY_MS = 1_000;
+    static final long RETRY_DELAY_MS = 1_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(RebuildingPlanner.class);
 
     private final Supplier<Planner> factory;
-    private Planner delegate;
-    private long retryAtMs = Long.MAX_VALUE;
+    private @Nullable Planner delegate;
+    private long nextRoundAtMs = Long.MAX_VALUE;
 
     RebuildingPlanner(Supplier<Planner> factory) {
         this.factory = factory;
-        this.delegate = factory.get();
+        rebuildPlanner();
     }
 
     void rebuildPlanner() {
-        delegate = factory.get();
+        try {
+            delegate = factory.get();
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+        }
     }
 
     @Override
     public void observeTransition(Transition transition) {
         try {
-            delegate.observeTransition(transition);
+            if (delegate != null) {
+                delegate.observeTransition(transition);
+            }
         } catch (RuntimeException e) {
-            LOGGER.error("Rebuilding the planner, which failed to observe a transition", e);
-            rebuildPlanner();
+            discardPlanner(e);
         }
     }
 
     @Override
     public List<Command> planRound(long nowMs) {
-        retryAtMs = Long.MAX_VALUE;
         try {
-            return delegate.planRound(nowMs);
+            Planner planner = getOrCreatePlanner();
+            List<Command> commands = planner.planRound(nowMs);
+            nextRoundAtMs = planner.getNextRoundAtMs();
+            return commands;
         } catch (RuntimeException e) {
-            LOGGER.error("Rebuilding the planner, which failed to plan a round", e);
-            rebuildPlanner();
-            retryAtMs = nowMs + RETRY_DELAY_MS;
+            discardPlanner(e);
+            nextRoundAtMs = nowMs + RETRY_DELAY_MS;
             return List.of();
         }
     }
 
+    /** Returns the time that the latest round requested. */
     @Override
     public long getNextRoundAtMs() {
-        return Math.min(retryAtMs, delegate.getNextRoundAtMs());
+        return nextRoundAtMs;
     }
 
     @Override
     public double getLandProbability(PendingChange change) {
-        return delegate.getLandProbability(change);
+        return getOrCreatePlanner().getLandProbability(change);
+    }
+
+    private Planner getOrCreatePlanner() {
+        if (delegate == null) {
+            delegate = factory.get();
+        }
+        return delegate;
+    }
+
+    private void discardPlanner(RuntimeException cause) {
+        LOGGER.error("The planner failed, and will be rebuilt from replicated state", cause);
+        delegate = null;
     }
 }

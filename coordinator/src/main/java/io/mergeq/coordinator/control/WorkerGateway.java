@@ -29,6 +29,7 @@ public final class WorkerGateway {
     private final LeaderService leader;
     private final CommandExecutor commands;
     private final BuildDispatcher dispatcher;
+    private final long leaseMs;
     private final Batcher<Renewal> renewals;
     private final Set<Command> inFlightCommands = new HashSet<>();
 
@@ -37,12 +38,14 @@ public final class WorkerGateway {
             ReplicatedLog<?> log,
             LeaderService leader,
             CommandExecutor commands,
-            BuildDispatcher dispatcher) {
+            BuildDispatcher dispatcher,
+            long leaseMs) {
         this.loop = loop;
         this.log = log;
         this.leader = leader;
         this.commands = commands;
         this.dispatcher = dispatcher;
+        this.leaseMs = leaseMs;
         this.renewals = new Batcher<>(loop, RENEWAL_BATCH_DELAY_MS, MAX_RENEWALS_PER_BATCH, this::renewLeases);
     }
 
@@ -72,7 +75,8 @@ public final class WorkerGateway {
         Runnable requestRenewal = () -> renewals.addItem(new Renewal(stream, heartbeat), 1);
         if (heartbeat.opening() && dispatcher.getLedger().findSession(session) == null) {
             executeCommand(
-                    new Command.OpenSession(session, heartbeat.workerName(), heartbeat.slotCount()), requestRenewal);
+                    new Command.OpenSession(session, heartbeat.workerName(), heartbeat.slotCount(), leaseMs),
+                    requestRenewal);
         } else {
             requestRenewal.run();
         }
@@ -81,9 +85,10 @@ public final class WorkerGateway {
     private void renewLeases(List<Renewal> batch) {
         List<SessionId> sessions =
                 batch.stream().map(renewal -> renewal.heartbeat().session()).toList();
-        // The barrier keeps a lagging coordinator from answering, so that its workers move to another.
+        // A lagging coordinator does not answer, so its workers move to another. It must not renew either: the leader
+        // would keep funding builds on sessions that cannot receive them.
         loop.handleCompletion(
-                leader.renewLeases(sessions).thenCombine(log.awaitReadBarrier(), (result, unused) -> result),
+                log.awaitReadBarrier().thenComposeAsync(unused -> leader.renewLeases(sessions), loop),
                 result -> batch.forEach(renewal -> answerRenewal(renewal, result)),
                 error -> LOGGER.debug("Could not renew {} leases: {}", sessions.size(), error.getMessage()));
     }
@@ -93,7 +98,7 @@ public final class WorkerGateway {
         if (result.endedSessions().contains(session)) {
             renewal.stream().sendMessage(new CoordinatorMessage.SessionEnded(session));
         } else {
-            dispatcher.sendGrant(renewal.stream(), renewal.heartbeat(), result.leaseMs());
+            dispatcher.sendGrant(renewal.stream(), renewal.heartbeat());
         }
     }
 

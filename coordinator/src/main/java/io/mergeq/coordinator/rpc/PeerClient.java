@@ -3,11 +3,12 @@ package io.mergeq.coordinator.rpc;
 import io.grpc.Channel;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.coordinator.control.LeaderService;
+import io.mergeq.coordinator.control.PeerService;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SessionId;
 import io.mergeq.protocol.peer.PeerCodec;
+import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
 import io.mergeq.protocol.peer.RenewalResult;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** Forwards requests to another coordinator. */
-public final class PeerClient implements LeaderService {
+public final class PeerClient implements PeerService {
     private static final long CALL_TIMEOUT_MS = 2_000;
 
     private final PeerServiceGrpc.PeerServiceStub stub;
@@ -36,6 +37,12 @@ public final class PeerClient implements LeaderService {
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return callPeer(createTimedStub()::renewLeases, PeerCodec.encodeSessions(sessions))
                 .thenApply(PeerCodec::decodeRenewalResult);
+    }
+
+    @Override
+    public CompletableFuture<Long> readWallTime() {
+        return callPeer(createTimedStub()::readWallTime, PeerProto.ReadWallTimeRequest.getDefaultInstance())
+                .thenApply(PeerProto.ReadWallTimeResponse::getTimeMs);
     }
 
     private PeerServiceGrpc.PeerServiceStub createTimedStub() {

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.rpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.coordinator.control.LeaderService;
+import io.mergeq.coordinator.control.PeerService;
 import io.mergeq.core.Command;
 import io.mergeq.core.SessionId;
 import io.mergeq.protocol.loop.EventLoop;
@@ -17,25 +17,36 @@ import java.util.function.Supplier;
 /** Serves the requests that other coordinators forward. */
 public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
     private final EventLoop loop;
-    private final LeaderService leader;
+    private final PeerService service;
 
-    public PeerEndpoint(EventLoop loop, LeaderService leader) {
+    public PeerEndpoint(EventLoop loop, PeerService service) {
         this.loop = loop;
-        this.leader = leader;
+        this.service = service;
     }
 
     @Override
     public void executeCommands(
             PeerProto.ExecuteCommandsRequest request, StreamObserver<PeerProto.ExecuteCommandsResponse> observer) {
         List<Command> commands = PeerCodec.decodeCommands(request);
-        serveCall(observer, () -> leader.executeCommands(commands).thenApply(PeerCodec::encodeResults));
+        serveCall(observer, () -> service.executeCommands(commands).thenApply(PeerCodec::encodeResults));
     }
 
     @Override
     public void renewLeases(
             PeerProto.RenewLeasesRequest request, StreamObserver<PeerProto.RenewLeasesResponse> observer) {
         List<SessionId> sessions = PeerCodec.decodeSessions(request);
-        serveCall(observer, () -> leader.renewLeases(sessions).thenApply(PeerCodec::encodeRenewalResult));
+        serveCall(observer, () -> service.renewLeases(sessions).thenApply(PeerCodec::encodeRenewalResult));
+    }
+
+    @Override
+    public void readWallTime(
+            PeerProto.ReadWallTimeRequest request, StreamObserver<PeerProto.ReadWallTimeResponse> observer) {
+        serveCall(
+                observer,
+                () -> service.readWallTime()
+                        .thenApply(timeMs -> PeerProto.ReadWallTimeResponse.newBuilder()
+                                .setTimeMs(timeMs)
+                                .build()));
     }
 
     private <R> void serveCall(StreamObserver<R> observer, Supplier<CompletableFuture<R>> handler) {

@@ -54,7 +54,6 @@ public final class PeerCodec {
 
     public static PeerProto.RenewLeasesResponse encodeRenewalResult(RenewalResult result) {
         return PeerProto.RenewLeasesResponse.newBuilder()
-                .setLeaseMs(result.leaseMs())
                 .addAllEndedSessions(
                         result.endedSessions().stream().map(SessionId::value).toList())
                 .build();
@@ -62,7 +61,6 @@ public final class PeerCodec {
 
     public static RenewalResult decodeRenewalResult(PeerProto.RenewLeasesResponse message) {
         return new RenewalResult(
-                message.getLeaseMs(),
                 message.getEndedSessionsList().stream().map(SessionId::new).collect(Collectors.toSet()));
     }
 }

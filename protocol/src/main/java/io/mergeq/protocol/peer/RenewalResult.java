@@ -3,8 +3,8 @@ package io.mergeq.protocol.peer;
 import io.mergeq.core.SessionId;
 import java.util.Set;
 
-/** The leader's answer to a batch of renewals: every session but {@code endedSessions} has a lease of {@code leaseMs}. */
-public record RenewalResult(long leaseMs, Set<SessionId> endedSessions) {
+/** The leader's answer to a batch of renewals: every session but {@code endedSessions} is renewed. */
+public record RenewalResult(Set<SessionId> endedSessions) {
     public RenewalResult {
         endedSessions = Set.copyOf(endedSessions);
     }

@@ -78,6 +78,7 @@ public final class BuildCodec {
                 .setId(session.id().value())
                 .setWorkerName(session.workerName())
                 .setSlotCount(session.slotCount())
+                .setLeaseMs(session.leaseMs())
                 .setSuspected(session.suspected())
                 .build();
     }
@@ -87,6 +88,7 @@ public final class BuildCodec {
                 new SessionId(message.getId()),
                 message.getWorkerName(),
                 message.getSlotCount(),
+                message.getLeaseMs(),
                 message.getSuspected());
     }
 
@@ -102,7 +104,7 @@ public final class BuildCodec {
             message.getCompletionBuilder()
                     .setReport(encodeReport(completion.report()))
                     .setFinishedAtMs(completion.finishedAtMs())
-                    .setOtherBuildsCompleted(completion.otherBuildsCompleted());
+                    .setAttributable(completion.attributable());
         }
         return message.build();
     }
@@ -117,6 +119,6 @@ public final class BuildCodec {
 
     private static BuildCompletion decodeCompletion(TypesProto.BuildCompletion message) {
         return new BuildCompletion(
-                decodeReport(message.getReport()), message.getFinishedAtMs(), message.getOtherBuildsCompleted());
+                decodeReport(message.getReport()), message.getFinishedAtMs(), message.getAttributable());
     }
 }

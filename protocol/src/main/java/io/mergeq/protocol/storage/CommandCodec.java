@@ -43,13 +43,18 @@ public final class CommandCodec {
             message.getOpenSessionBuilder()
                     .setSession(open.session().value())
                     .setWorkerName(open.workerName())
-                    .setSlotCount(open.slotCount());
+                    .setSlotCount(open.slotCount())
+                    .setLeaseMs(open.leaseMs());
         } else if (command instanceof Command.SetSessionSuspected suspicion) {
             message.getSetSessionSuspectedBuilder()
                     .setSession(suspicion.session().value())
                     .setSuspected(suspicion.suspected());
         } else if (command instanceof Command.CloseSession close) {
-            message.getCloseSessionBuilder().setSession(close.session().value());
+            var closing =
+                    message.getCloseSessionBuilder().setSession(close.session().value());
+            if (close.silentSinceMs() != null) {
+                closing.setSilentSinceMs(close.silentSinceMs());
+            }
         } else if (command instanceof Command.SetBudget budget) {
             message.getSetBudgetBuilder().setBudget(budget.budget()).setActor(budget.actor());
         } else if (command instanceof Command.PauseLanding pause) {
@@ -107,14 +112,17 @@ public final class CommandCodec {
             case OPEN_SESSION -> {
                 var open = message.getOpenSession();
                 yield new Command.OpenSession(
-                        new SessionId(open.getSession()), open.getWorkerName(), open.getSlotCount());
+                        new SessionId(open.getSession()), open.getWorkerName(), open.getSlotCount(), open.getLeaseMs());
             }
             case SET_SESSION_SUSPECTED -> {
                 var suspicion = message.getSetSessionSuspected();
                 yield new Command.SetSessionSuspected(new SessionId(suspicion.getSession()), suspicion.getSuspected());
             }
-            case CLOSE_SESSION ->
-                new Command.CloseSession(new SessionId(message.getCloseSession().getSession()));
+            case CLOSE_SESSION -> {
+                var close = message.getCloseSession();
+                yield new Command.CloseSession(
+                        new SessionId(close.getSession()), close.hasSilentSinceMs() ? close.getSilentSinceMs() : null);
+            }
             case SET_BUDGET -> {
                 var budget = message.getSetBudget();
                 yield new Command.SetBudget(budget.getBudget(), budget.getActor());

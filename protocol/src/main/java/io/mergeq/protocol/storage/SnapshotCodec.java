@@ -3,6 +3,7 @@ package io.mergeq.protocol.storage;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.LandingPause;
 import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.SessionId;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +36,7 @@ public final class SnapshotCodec {
                     .setPausedAtMs(pause.pausedAtMs());
         }
         snapshot.sessions().forEach(session -> message.addSessions(BuildCodec.encodeSession(session)));
+        snapshot.closedSessions().forEach(session -> message.addClosedSessions(session.value()));
         snapshot.changes().forEach(change -> message.addChanges(encodeChange(change)));
         return Envelope.wrapMessage(message.build());
     }
@@ -61,6 +63,7 @@ public final class SnapshotCodec {
                 message.getSessionsList().stream()
                         .map(BuildCodec::decodeSession)
                         .toList(),
+                message.getClosedSessionsList().stream().map(SessionId::new).toList(),
                 List.copyOf(message.getDrainedWorkersList()),
                 message.getChangesList().stream()
                         .map(SnapshotCodec::decodeChange)

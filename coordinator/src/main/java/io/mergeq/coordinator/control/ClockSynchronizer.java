@@ -1,0 +1,60 @@
+package io.mergeq.coordinator.control;
+
+import io.mergeq.protocol.loop.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Raises a new leader's {@link QueueClock} to the latest time that a majority of the wall clocks have reached. */
+final class ClockSynchronizer {
+    private static final long MIN_RETRY_DELAY_MS = 50;
+    private static final long MAX_RETRY_DELAY_MS = 1_000;
+
+    private final EventLoop loop;
+    private final QueueClock clock;
+    private final List<PeerService> peers;
+    private final Runnable onSynchronized;
+
+    /** Each known wall time minus the local monotonic time, in descending order. */
+    private final List<Long> offsetsMs = new ArrayList<>();
+
+    private boolean stopped;
+
+    /** Creates a synchronizer that calls {@code onSynchronized} once, when a majority has answered. */
+    ClockSynchronizer(EventLoop loop, QueueClock clock, List<PeerService> peers, Runnable onSynchronized) {
+        this.loop = loop;
+        this.clock = clock;
+        this.peers = peers;
+        this.onSynchronized = onSynchronized;
+    }
+
+    void start() {
+        recordWallTime(clock.getWallTimeMs());
+        peers.forEach(peer -> pollPeer(peer, MIN_RETRY_DELAY_MS));
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void pollPeer(PeerService peer, long retryDelayMs) {
+        if (!stopped) {
+            Runnable retry = () -> pollPeer(peer, Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS));
+            loop.handleCompletion(
+                    peer.readWallTime(), this::recordWallTime, error -> loop.scheduleTask(retryDelayMs, retry));
+        }
+    }
+
+    private void recordWallTime(long wallTimeMs) {
+        offsetsMs.add(wallTimeMs - loop.getNowMs());
+        offsetsMs.sort(Comparator.reverseOrder());
+        int majorityCount = (peers.size() + 1) / 2 + 1;
+        if (stopped || offsetsMs.size() < majorityCount) {
+            return;
+        }
+        clock.observeTime(loop.getNowMs() + offsetsMs.get(majorityCount - 1));
+        if (offsetsMs.size() == majorityCount) {
+            onSynchronized.run();
+        }
+    }
+}

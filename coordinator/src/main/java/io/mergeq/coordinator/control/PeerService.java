@@ -1,0 +1,9 @@
+package io.mergeq.coordinator.control;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What one coordinator can ask of another. */
+public interface PeerService extends LeaderService {
+    /** Returns the coordinator's wall time in epoch milliseconds, whether or not it leads. */
+    CompletableFuture<Long> readWallTime();
+}
