@@ -2,6 +2,7 @@ package io.mergeq.planner;
 
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.QueueView;
+import io.mergeq.planner.adaptive.AdaptivePlanner;
 import io.mergeq.planner.baseline.BestFirstPlanner;
 import io.mergeq.planner.baseline.QueueOrderPlanner;
 import java.util.Arrays;
@@ -10,6 +11,8 @@ import java.util.Optional;
 
 /** The named planning policies. */
 public enum Policy {
+    /** Learns from every build, and funds the builds that are expected to save the most delay. */
+    ADAPTIVE("adaptive"),
     /** Funds the likeliest paths under fixed probabilities. */
     BEST_FIRST("best-first"),
     /** Assumes that every dependency lands. */
@@ -17,7 +20,7 @@ public enum Policy {
     /** Builds a change only once its dependencies are final. */
     NO_SPECULATION("no-speculation");
 
-    public static final Policy DEFAULT = BEST_FIRST;
+    public static final Policy DEFAULT = ADAPTIVE;
 
     /** The number of recent outcomes from which a new planner relearns. */
     public static final int RECENT_OUTCOME_COUNT = 5_000;
@@ -41,6 +44,7 @@ public enum Policy {
      */
     public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         return switch (this) {
+            case ADAPTIVE -> new AdaptivePlanner(queue, recentOutcomes);
             case BEST_FIRST -> new BestFirstPlanner(queue);
             case SINGLE_PATH -> new QueueOrderPlanner(queue, true);
             case NO_SPECULATION -> new QueueOrderPlanner(queue, false);

@@ -1,0 +1,162 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.planner.K;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The builds that could be funded for one head, most valuable first: its lazy stream of unfunded paths, merged with
+ * hedges of its running paths and with a probe. It also finds the head's least valuable running build.
+ */
+final class CandidateStream {
+    private final Head head;
+    private final long nowMs;
+    private final PathDistribution distribution;
+    private final BuildValuation valuation;
+    private final @Nullable FailureScope scope;
+    private final Long2ObjectMap<FundedPath> pathsByKey = new Long2ObjectOpenHashMap<>(4);
+    private final List<FundedPath> paths = new ArrayList<>(4);
+    private int nextRank;
+    private @Nullable FundedPath nextPath;
+    private boolean hasProbe;
+
+    private @Nullable FundedPath bestPath;
+    private double bestValue;
+    private @Nullable Build worstBuild;
+    private double worstValue = Double.POSITIVE_INFINITY;
+
+    CandidateStream(Head head, DelayCostModel costs, long nowMs) {
+        this.head = head;
+        this.nowMs = nowMs;
+        this.scope = FailureScope.find(head);
+        this.distribution = new PathDistribution(head, head.dependencies);
+        this.valuation = new BuildValuation(head, costs, nowMs);
+        head.nextResultAtMs = Double.POSITIVE_INFINITY;
+        for (TrackedBuild tracked : head.builds) {
+            BuildRecord record = tracked.build().getRecord();
+            if (record.result() == BuildResult.PASSED) {
+                getPath(tracked.excluded()).decided = true;
+            } else if (record.result() == BuildResult.FAILED && tracked.build().isEligibleForLanding()) {
+                getPath(tracked.excluded()).failureCount++;
+            }
+        }
+        for (TrackedBuild tracked : head.builds) {
+            if (tracked.build().getRecord().state() == BuildState.RUNNING) {
+                addRunningBuild(tracked);
+            }
+        }
+        selectBest();
+    }
+
+    /** Returns the value of the best candidate, or 0 if there is none. */
+    double getBestValue() {
+        return bestValue;
+    }
+
+    /** Returns the command that funds the best candidate, and advances as if it were applied. */
+    Command.FundBuild takeBest() {
+        FundedPath path = bestPath;
+        BuildKind kind =
+                path == null ? BuildKind.PROBE : path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
+        List<ChangeId> excludedIds = new ArrayList<>();
+        if (path != null) {
+            path.excluded.forEach(dependency -> excludedIds.add(dependency.change.getId()));
+        }
+        addBuild(path, kind, nowMs + head.durationMs);
+        selectBest();
+        return new Command.FundBuild(head.change.getId(), kind, excludedIds);
+    }
+
+    @Nullable
+    Build getWorstBuild() {
+        return worstBuild;
+    }
+
+    double getWorstValue() {
+        return worstValue;
+    }
+
+    /** Returns the paths that are decided or running, and the likeliest path that is neither. */
+    List<FundedPath> getPaths() {
+        return paths;
+    }
+
+    private void addRunningBuild(TrackedBuild tracked) {
+        Build build = tracked.build();
+        FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.excluded());
+        double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
+        double remainingMs = Math.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
+        // Preemption forfeits the elapsed time and saves only the remaining time.
+        double value = (path == null ? valuation.getProbeValue() : valuation.getPathValue(path))
+                * (1 + K.progress * elapsedMs / remainingMs);
+        if (path != null && scope != null && !path.failed && !path.decided && path.runningCount == 0) {
+            // Its other assumptions need only stay unrefuted until it finishes.
+            value = Math.max(
+                    value,
+                    K.scopeKeep
+                            * valuation.getDecisionValue(scope.getProbability(path.excluded))
+                            * elapsedMs
+                            / remainingMs);
+        }
+        if (value < worstValue) {
+            worstValue = value;
+            worstBuild = build;
+        }
+        addBuild(path, build.getKind(), nowMs + remainingMs);
+    }
+
+    private void addBuild(@Nullable FundedPath path, BuildKind kind, double finishMs) {
+        if (path == null) {
+            hasProbe = true;
+            valuation.addProbe();
+        } else {
+            valuation.addPathBuild(path);
+            path.runningCount++;
+            path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
+            path.earliestFinishMs = Math.min(path.earliestFinishMs, finishMs);
+        }
+        if (path == null || path.clarity > 0.4) {
+            head.nextResultAtMs = Math.min(head.nextResultAtMs, finishMs);
+        }
+    }
+
+    private void selectBest() {
+        while (nextRank == 0
+                || (nextPath != null
+                        && (nextPath.decided || (nextPath.failed && nextRank < 16) || nextPath.runningCount > 0))) {
+            List<Head> excluded = distribution.findPath(nextRank++, Math.log(K.minPath));
+            nextPath = excluded == null ? null : getPath(excluded);
+        }
+        bestPath = null;
+        bestValue = hasProbe ? 0 : valuation.getProbeValue();
+        for (FundedPath path : paths) {
+            double value = path.runningCount < 2 ? valuation.getPathValue(path) : 0;
+            if (value > bestValue) {
+                bestValue = value;
+                bestPath = path;
+            }
+        }
+    }
+
+    private FundedPath getPath(List<Head> excluded) {
+        long key = Head.computePathKey(excluded);
+        FundedPath path = pathsByKey.get(key);
+        if (path == null) {
+            path = valuation.createPath(excluded, distribution.getProbability(excluded));
+            path.failed = scope != null && scope.isDecided(excluded);
+            pathsByKey.put(key, path);
+            paths.add(path);
+        }
+        return path;
+    }
+}

@@ -1,0 +1,28 @@
+package io.mergeq.planner.adaptive;
+
+/** One head's values on the time grid of the {@link DelayCostModel}, and the forecast that they come from. */
+final class DelayCurve {
+    static final int POINT_COUNT = 8;
+
+    /** The probability that the head's own deciding build has finished. */
+    final double[] ready = new double[POINT_COUNT];
+
+    /** The probability that the head and all its ancestors in the dependency graph are ready. */
+    final double[] unblocked = new double[POINT_COUNT];
+
+    /** The cost rate of the head's own latency, times {@link #unblocked}. */
+    final double[] ownRate = new double[POINT_COUNT];
+
+    /** The sum of {@link #ownRate} over the head's present and future descendants. */
+    final double[] descendantRate = new double[POINT_COUNT];
+
+    double decidedProbability;
+    double runningProbability;
+    double runningFinishMs;
+    double nextProbability;
+    double nextFinishMs;
+    double laterFinishMs;
+
+    /** The rate at which new dependents arrive. */
+    double arrivalsPerMs;
+}

@@ -1,0 +1,29 @@
+package io.mergeq.planner.adaptive;
+
+import java.util.List;
+
+/** One path of a head, and the builds that run it or have decided it. */
+final class FundedPath {
+    final List<Head> excluded;
+    final double probability;
+
+    /** The probability that a build of this path finishes and is not failed by a dependency. */
+    final double clarity;
+
+    /** Whether a passed build lands the head if this path holds. */
+    boolean decided;
+
+    /** Whether a finished build fails the head if this path holds, unless new evidence clears the head. */
+    boolean failed;
+
+    boolean hasSpeculativeBuild;
+    int runningCount;
+    int failureCount;
+    double earliestFinishMs = Double.POSITIVE_INFINITY;
+
+    FundedPath(List<Head> excluded, double probability, double clarity) {
+        this.excluded = excluded;
+        this.probability = probability;
+        this.clarity = clarity;
+    }
+}

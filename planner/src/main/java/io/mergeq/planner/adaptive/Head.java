@@ -1,0 +1,113 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.PendingChange;
+import io.mergeq.planner.K;
+import io.mergeq.planner.enumeration.DependencyOutcomes;
+import io.mergeq.planner.inference.ChangeBelief;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The planner's state for one pending change. */
+final class Head {
+    private static final double MIN_PROBABILITY = 1e-6;
+
+    static final Comparator<Head> QUEUE_ORDER = Comparator.comparingLong(head -> head.sequence);
+
+    final PendingChange change;
+    final long sequence;
+    final ChangeBelief belief;
+    final List<Head> dependencies;
+    final List<Head> dependents = new ArrayList<>();
+    final List<TrackedBuild> builds = new ArrayList<>(2);
+    final DelayCurve delayCurve = new DelayCurve();
+    final HeadEntry fundingEntry;
+    final HeadEntry preemptionEntry;
+
+    /** A pseudo-random value. The sum over a path's excluded dependencies identifies the path. */
+    private final long pathKey;
+
+    @Nullable
+    Head parent;
+
+    @Nullable
+    CandidateStream candidates;
+
+    boolean stale;
+    boolean oldest;
+    boolean suspect;
+    boolean resolved;
+    long evaluatedAtMs;
+    double durationMs;
+    double cancelProbability;
+
+    /** When a running build is expected to say more about this change; infinite if none runs. */
+    double nextResultAtMs = Double.POSITIVE_INFINITY;
+
+    private double ownProbability = 1;
+    private double landProbability = 1;
+    private DependencyOutcomes<Head> outcomesGivenParent;
+    private DependencyOutcomes<Head> outcomes;
+
+    Head(PendingChange change, ChangeBelief belief, List<Head> dependencies, @Nullable Head parent) {
+        this.change = change;
+        this.belief = belief;
+        this.sequence = change.getSequence();
+        this.dependencies = dependencies;
+        this.parent = parent;
+        this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
+        this.fundingEntry = new HeadEntry(this, change.getSequence());
+        this.preemptionEntry = new HeadEntry(this, -change.getSequence());
+        this.outcomes = new DependencyOutcomes<>(this, 1);
+        this.outcomesGivenParent = outcomes;
+    }
+
+    /** Returns a value that identifies the path that omits {@code excluded}. */
+    static long computePathKey(List<Head> excluded) {
+        long key = 0;
+        for (Head dependency : excluded) {
+            key += dependency.pathKey;
+        }
+        return key;
+    }
+
+    /** Returns the land probability that dependents' streams use. */
+    double getLandProbability() {
+        return landProbability;
+    }
+
+    DependencyOutcomes<Head> getOutcomes() {
+        return outcomes;
+    }
+
+    DependencyOutcomes<Head> getOutcomesGivenParent() {
+        return outcomesGivenParent;
+    }
+
+    /** Returns whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
+    boolean isRejectable() {
+        return 1 - belief.getBlameProbability() <= K.verdict;
+    }
+
+    /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
+    boolean publishProbability() {
+        double own = Math.max(
+                MIN_PROBABILITY, Math.min(1 - MIN_PROBABILITY, belief.getSoundProbability() * (1 - cancelProbability)));
+        suspect = SuspectGroups.isSuspect(this);
+        double joint = Math.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
+        if (landProbability < 1 && !differs(own, ownProbability) && !differs(joint, landProbability)) {
+            return false;
+        }
+        ownProbability = own;
+        landProbability = joint;
+        outcomesGivenParent = new DependencyOutcomes<>(this, own);
+        outcomes = parent == null ? outcomesGivenParent : new DependencyOutcomes<>(this, joint);
+        return true;
+    }
+
+    private static boolean differs(double left, double right) {
+        return Math.abs(left - right) > 5e-4 + K.publish * Math.min(Math.min(left, right), 1 - Math.max(left, right));
+    }
+}

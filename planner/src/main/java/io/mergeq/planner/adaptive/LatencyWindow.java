@@ -1,0 +1,29 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.ChangeOutcome;
+import java.util.Arrays;
+
+/** The latencies of the latest landed changes. */
+final class LatencyWindow {
+    private static final int MIN_SAMPLE_COUNT = 50;
+
+    private final double[] latenciesMs = new double[1000];
+    private long sampleCount;
+
+    void learnOutcome(ChangeOutcome outcome) {
+        if (outcome.isLanded()) {
+            latenciesMs[(int) (sampleCount++ % latenciesMs.length)] =
+                    (double) (outcome.resolvedAtMs() - outcome.acceptedAtMs());
+        }
+    }
+
+    /** Returns the latency at {@code quantile}, or {@code defaultMs} while there are too few samples. */
+    double getQuantileMs(double quantile, double defaultMs) {
+        if (sampleCount < MIN_SAMPLE_COUNT) {
+            return defaultMs;
+        }
+        double[] sorted = Arrays.copyOf(latenciesMs, (int) Math.min(sampleCount, latenciesMs.length));
+        Arrays.sort(sorted);
+        return sorted[(int) (quantile * (sorted.length - 1))];
+    }
+}

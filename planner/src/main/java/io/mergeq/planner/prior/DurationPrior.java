@@ -1,0 +1,66 @@
+package io.mergeq.planner.prior;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.PendingChange;
+import java.util.Objects;
+
+/** Learns how long builds take, and how well one build of a change predicts the duration of its next. */
+public final class DurationPrior {
+    private final MovingAverage meanMs = new MovingAverage(0, 0, 500);
+    private final MovingAverage repeatCovariance = new MovingAverage(0, 0, 500);
+    private final MovingAverage firstVariance = new MovingAverage(0, 0, 500);
+    private double lowerBoundMs = 1;
+
+    /** Returns the mean duration of a passed build or, before the first, a lower bound. It is at least 1. */
+    public double getMeanMs() {
+        return meanMs.getMean() > 0 ? meanMs.getMean() : lowerBoundMs;
+    }
+
+    /** Records that a build has run for {@code elapsedMs} without finishing. */
+    public void learnLowerBound(double elapsedMs) {
+        lowerBoundMs = Math.max(lowerBoundMs, elapsedMs);
+    }
+
+    public void learnOutcome(ChangeOutcome outcome) {
+        double[] durationsMs = outcome.builds().stream()
+                .filter(build -> build.result() == BuildResult.PASSED)
+                .mapToDouble(DurationPrior::getDurationMs)
+                .toArray();
+        if (durationsMs.length > 0) {
+            meanMs.addSample(durationsMs[0]);
+        }
+        if (durationsMs.length > 1) {
+            double firstDeviation = durationsMs[0] - meanMs.getMean();
+            firstVariance.addSample(firstDeviation * firstDeviation);
+            repeatCovariance.addSample(firstDeviation * (durationsMs[durationsMs.length - 1] - meanMs.getMean()));
+        }
+    }
+
+    /** Returns the expected duration of the next build of {@code change}, if it passes. */
+    public double predictDurationMs(PendingChange change, long nowMs) {
+        double mean = getMeanMs();
+        // A failed or unfinished build gives only a lower bound.
+        double observedMs = mean;
+        for (Build build : change.getRunningBuilds()) {
+            observedMs = Math.max(observedMs, (double) (nowMs - build.getSpec().fundedAtMs()));
+        }
+        for (Build build : change.getConclusiveBuilds()) {
+            double durationMs = getDurationMs(build.getRecord());
+            if (build.getRecord().result() == BuildResult.PASSED) {
+                observedMs = durationMs;
+                break;
+            }
+            observedMs = Math.max(observedMs, durationMs);
+        }
+        double correlation = firstVariance.getMean() > 0 ? repeatCovariance.getMean() / firstVariance.getMean() : 0.5;
+        return mean + Math.max(0, Math.min(1, correlation)) * (observedMs - mean);
+    }
+
+    private static double getDurationMs(BuildRecord build) {
+        long finishedAtMs = Objects.requireNonNull(build.completion()).finishedAtMs();
+        return (double) Math.max(1, finishedAtMs - build.spec().fundedAtMs());
+    }
+}

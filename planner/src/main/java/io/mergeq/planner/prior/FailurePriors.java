@@ -1,0 +1,109 @@
+package io.mergeq.planner.prior;
+
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRecord;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.Verdict;
+import java.util.List;
+
+/** The probabilities, before any build of a change, that it is defective, that a build flakes, or that it is withdrawn. */
+public final class FailurePriors {
+    private final RateModel defects = new RateModel(0.07);
+    private final RateModel flakes = new RateModel(0.03);
+    private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
+    private final MovingAverage conflictShare = new MovingAverage(0.2, 10, 300);
+    private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
+    private final MovingAverage cancelRate = new MovingAverage(0.01, 100, 3000);
+    private final MovingAverage cancelAgeMs = new MovingAverage(0, 0, 100);
+
+    public void learnOutcome(ChangeOutcome outcome) {
+        Verdict verdict = outcome.verdict();
+        cancelRate.addSample(verdict instanceof Verdict.Cancelled ? 1 : 0);
+        if (verdict instanceof Verdict.Cancelled) {
+            cancelAgeMs.addSample((double) (outcome.resolvedAtMs() - outcome.acceptedAtMs()));
+        } else if (verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.BUILD_FAILED) {
+            learnDefect(outcome, failed);
+        } else if (outcome.isLanded()) {
+            learnLanding(outcome);
+        }
+    }
+
+    /** Returns the probability that {@code change} has a defect of its own or conflicts with a dependency. */
+    public double getDefectProbability(ChangeSpec change) {
+        return defects.getProbability(change);
+    }
+
+    public double getMeanDefectProbability() {
+        return Math.max(0.002, Math.min(0.3, defectRate.getMean()));
+    }
+
+    /** Returns the share of {@link #getDefectProbability} that is due to conflicts with dependencies. */
+    public double getConflictShare() {
+        return Math.max(0.05, Math.min(0.9, conflictShare.getMean()));
+    }
+
+    /** Returns the probability that a change passes only on top of one of its dependencies. */
+    public double getPrerequisiteProbability() {
+        return Math.max(0.001, prerequisiteRate.getMean());
+    }
+
+    public double getFlakeProbability(ChangeSpec change) {
+        return flakes.getProbability(change);
+    }
+
+    /** Returns the probability that a build of {@code change} flakes on one of {@code targets}. */
+    public double getFlakeProbability(ChangeSpec change, List<String> targets) {
+        return flakes.getProbability(change) * flakes.getTargetShare(change, targets);
+    }
+
+    /** Returns the probability that the author will still withdraw a change that has been pending for {@code ageMs}. */
+    public double getCancelProbability(double ageMs) {
+        double meanAgeMs = cancelAgeMs.getMean();
+        return Math.min(0.5, cancelRate.getMean()) * (meanAgeMs > 0 ? Math.exp(-ageMs / meanAgeMs) : 1);
+    }
+
+    /** Returns the targets of {@code change} that a failed build names, or all of them if it names none of them. */
+    public static List<String> getBlamedTargets(ChangeSpec change, List<String> failedTargets) {
+        List<String> named =
+                failedTargets.stream().filter(change::listsTarget).distinct().toList();
+        return named.isEmpty() ? change.targets() : named;
+    }
+
+    private void learnDefect(ChangeOutcome outcome, Verdict.Failed verdict) {
+        defectRate.addSample(1);
+        String target = verdict.target();
+        defects.addSample(
+                outcome.spec(), getBlamedTargets(outcome.spec(), target == null ? List.of() : List.of(target)));
+        // A rejected change that passed on the mainline alone was rejected for a conflict.
+        outcome.builds().stream()
+                .filter(build -> build.spec().kind() == BuildKind.PROBE && isConclusive(build))
+                .findFirst()
+                .ifPresent(probe -> conflictShare.addSample(probe.result() == BuildResult.PASSED ? 1 : 0));
+    }
+
+    /** A landed change is sound, so a failure on the tree that landed was a flake. */
+    private void learnLanding(ChangeOutcome outcome) {
+        ChangeSpec change = outcome.spec();
+        defectRate.addSample(0);
+        defects.addSample(change, List.of());
+        for (BuildRecord build : outcome.builds()) {
+            if (!isConclusive(build)) {
+                continue;
+            }
+            boolean failed = build.result() == BuildResult.FAILED;
+            if (!build.isContradicted()) {
+                flakes.addSample(change, failed ? getBlamedTargets(change, build.failedTargets()) : List.of());
+            } else if (build.spec().kind() == BuildKind.PROBE) {
+                prerequisiteRate.addSample((failed ? 1 : 0) - flakes.getProbability(change));
+            }
+        }
+    }
+
+    private static boolean isConclusive(BuildRecord build) {
+        BuildResult result = build.result();
+        return result != null && result.isConclusive();
+    }
+}
