@@ -7,6 +7,8 @@ import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.http.HttpServer;
+import io.mergeq.coordinator.logs.BuildLogReader;
+import io.mergeq.coordinator.logs.ClusterLogStore;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.WorkerEndpoint;
@@ -71,8 +73,9 @@ public final class CoordinatorNode implements AutoCloseable {
         controller.start();
         transport.addPeerService(new PeerEndpoint(loop, controller.getPeerService()));
         transport.addWorkerService(new WorkerEndpoint(loop, controller.getWorkerGateway()));
+        BuildLogReader logs = ClusterLogStore.open(config.dataDirectory(), transport);
         transport.start();
-        addCloseAction(HttpServer.start(config, controller.getQueueService())::close);
+        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs)::close);
     }
 
     /** Actions run in the reverse order of their addition. */

@@ -4,6 +4,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
+import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
@@ -89,6 +90,11 @@ public final class QueueClient {
     public ChangeDetail cancelChange(String id) {
         return transport.sendRequest(
                 ApiRequest.createPost(getChangePath(id) + "/cancel", Map.of()), ChangeDetail.class);
+    }
+
+    public BuildLog getBuildLog(String build) {
+        return transport.sendRequest(
+                ApiRequest.createGet("/v1/builds/" + BuildLog.parseBuildId("build", build) + "/log"), BuildLog.class);
     }
 
     public QueueSummary getQueueSummary() {

@@ -6,6 +6,7 @@ import static io.mergeq.cli.client.TerminalText.formatList;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.BuildDetail;
+import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSummary;
@@ -64,6 +65,12 @@ final class ResponsePrinter {
                 createBuildTable(change).print(writer);
             }
         });
+    }
+
+    void printLog(BuildLog log) {
+        printResponse(
+                log,
+                writer -> writer.append(TerminalText.sanitizeLog(log.text())).flush());
     }
 
     void printChanges(ChangePage page) {

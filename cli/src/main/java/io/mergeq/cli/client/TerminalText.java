@@ -8,12 +8,21 @@ import java.util.regex.Pattern;
 /** Formats values for a terminal. */
 public final class TerminalText {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+    private static final Pattern LOG_CONTROL_SEQUENCE =
+            Pattern.compile("\\e\\[[0-?]*+[ -/]*+[@-~]|[\\p{Cc}&&[^\\t\\n]]");
 
     private TerminalText() {}
 
     /** Replaces control characters with spaces, so that {@code text} cannot drive the terminal. */
     public static String sanitizeText(String text) {
         return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
+    }
+
+    /** Removes color and cursor sequences, and control characters other than tabs and line ends. CR ends a line. */
+    static String sanitizeLog(String text) {
+        return LOG_CONTROL_SEQUENCE
+                .matcher(text.replace("\r\n", "\n").replace('\r', '\n'))
+                .replaceAll("");
     }
 
     /** Escapes the control characters that JSON allows in strings (U+007F to U+009F). {@code json} is one line. */

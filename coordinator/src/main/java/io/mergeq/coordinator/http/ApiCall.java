@@ -5,9 +5,11 @@ import io.javalin.http.Context;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BuildLog;
 import io.mergeq.api.TextChecks;
 import io.mergeq.config.Role;
 import io.mergeq.config.User;
+import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +45,11 @@ final class ApiCall {
         String id = context.pathParam("id");
         TextChecks.checkId("id", id);
         return new ChangeId(id);
+    }
+
+    /** Returns the path parameter {@code id} of a route for builds. */
+    BuildId getBuildId() {
+        return BuildLog.parseBuildId("id", context.pathParam("id"));
     }
 
     /** Refuses repeated query parameters and those other than {@code names}, so that a misspelled filter is noticed. */

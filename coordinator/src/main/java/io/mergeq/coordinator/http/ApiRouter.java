@@ -8,6 +8,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.User;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -39,6 +40,20 @@ final class ApiRouter {
 
     void addGet(String path, Handler handler) {
         routes.get(path, context -> serveRequest(context, handler));
+    }
+
+    /** Adds a route with large responses, of which at most {@code maxCount} are in the heap, however slow the clients. */
+    void addLargeGet(String path, int maxCount, Handler handler) {
+        Semaphore permits = new Semaphore(maxCount);
+        routes.get(path, context -> {
+            acquirePermit(permits, maxCount + " requests for " + path);
+            try {
+                serveRequest(context, handler);
+                Objects.requireNonNull(context.resultInputStream()).transferTo(context.outputStream());
+            } finally {
+                permits.release();
+            }
+        });
     }
 
     void addPost(String path, Handler handler) {

@@ -9,6 +9,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.logs.BuildLogReader;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -32,17 +33,17 @@ public final class HttpServer implements AutoCloseable {
             Executors.newFixedThreadPool(LONG_POLL_THREAD_COUNT, task -> new Thread(task, "http-long-poll"));
     private final Javalin javalin;
 
-    private HttpServer(CoordinatorConfig config, QueueService service) {
+    private HttpServer(CoordinatorConfig config, QueueService service, BuildLogReader logs) {
         watcher = VerdictWatcher.start(service);
         javalin = Javalin.create(settings -> {
             configureServer(settings, config);
-            registerRoutes(settings.routes, config, service);
+            registerRoutes(settings.routes, config, service, logs);
         });
     }
 
     /** Listens on the HTTP port of {@code config}, with TLS if that is configured. */
-    public static HttpServer start(CoordinatorConfig config, QueueService service) {
-        HttpServer server = new HttpServer(config, service);
+    public static HttpServer start(CoordinatorConfig config, QueueService service, BuildLogReader logs) {
+        HttpServer server = new HttpServer(config, service, logs);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -63,7 +64,8 @@ public final class HttpServer implements AutoCloseable {
         longPollExecutor.shutdownNow();
     }
 
-    private void registerRoutes(RoutesConfig routes, CoordinatorConfig config, QueueService service) {
+    private void registerRoutes(
+            RoutesConfig routes, CoordinatorConfig config, QueueService service, BuildLogReader logs) {
         ApiRouter router = new ApiRouter(
                 routes,
                 config.credentials(),
@@ -74,6 +76,7 @@ public final class HttpServer implements AutoCloseable {
         new ChangeRoutes(service, watcher).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new QueueRoutes(service).registerRoutes(router);
+        new BuildLogRoutes(logs).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);
     }
 

@@ -75,7 +75,8 @@ final class ServerFixture implements AutoCloseable {
                         credentials,
                         base.tls(),
                         Optional.empty()),
-                service);
+                service,
+                build -> Optional.empty());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
     }

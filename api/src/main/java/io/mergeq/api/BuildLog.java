@@ -1,0 +1,21 @@
+package io.mergeq.api;
+
+import io.mergeq.core.BuildId;
+import java.util.regex.Pattern;
+
+/**
+ * The log of a finished build.
+ *
+ * @param text the command's standard output and error, decoded as UTF-8; it may hold any control character
+ */
+public record BuildLog(String build, String text) {
+    private static final Pattern BUILD_ID = Pattern.compile("b\\d{1,18}");
+
+    /** Parses a build id, or throws an {@link ApiException} that names {@code field}. */
+    public static BuildId parseBuildId(String field, String text) {
+        if (!BUILD_ID.matcher(text).matches()) {
+            throw ApiException.forField(field, "must be a build id such as b12, got '" + text + "'");
+        }
+        return new BuildId(Long.parseLong(text.substring(1)));
+    }
+}

@@ -1,0 +1,40 @@
+package io.mergeq.coordinator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.BuildLog;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.logs.BuildLogReader;
+import io.mergeq.core.BuildId;
+import java.io.IOException;
+
+/** Reads the log of one build. */
+final class BuildLogRoutes {
+    private static final int MAX_CONCURRENT_READS = 16;
+
+    private final BuildLogReader logs;
+
+    BuildLogRoutes(BuildLogReader logs) {
+        this.logs = logs;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addLargeGet("/v1/builds/{id}/log", MAX_CONCURRENT_READS, this::getLog);
+    }
+
+    private BuildLog getLog(ApiCall call) {
+        BuildId build = call.getBuildId();
+        try {
+            return logs.findLog(build)
+                    .map(content -> new BuildLog(build.toString(), new String(content, UTF_8)))
+                    .orElseThrow(
+                            () -> new ApiException(
+                                    ErrorCode.NOT_FOUND,
+                                    "build " + build
+                                            + " has no log: it has not finished, is simulated or was lost with its worker, or its log has expired"));
+        } catch (IOException e) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.mergeq.coordinator.logs;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.Channel;
+import io.mergeq.core.BuildId;
+import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.protocol.logs.LogReadServiceGrpc;
+import io.mergeq.replication.NodeTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Reads a log from the local disk, or else from whichever peer answers first with a copy. It needs no leader. */
+public final class ClusterLogStore implements BuildLogReader {
+    private static final long MAX_FAILED_LOG_BYTES = 4L << 30;
+    private static final long MAX_OTHER_LOG_BYTES = 1L << 30;
+    private static final long PEER_TIMEOUT_MS = 1_500;
+
+    private final LocalLogStore localStore;
+    private final List<Channel> peers;
+
+    private ClusterLogStore(LocalLogStore localStore, List<Channel> peers) {
+        this.localStore = localStore;
+        this.peers = peers;
+    }
+
+    /** Opens the logs in {@code dataDirectory}, and adds their services to {@code transport}. */
+    public static ClusterLogStore open(Path dataDirectory, NodeTransport transport) throws IOException {
+        LocalLogStore localStore = new LocalLogStore(dataDirectory, MAX_FAILED_LOG_BYTES, MAX_OTHER_LOG_BYTES);
+        transport.addWorkerService(new LogUploadEndpoint(localStore));
+        transport.addPeerService(new LogReadEndpoint(localStore));
+        return new ClusterLogStore(
+                localStore,
+                transport.getPeerIds().stream().map(transport::getPeerChannel).toList());
+    }
+
+    @Override
+    public Optional<byte[]> findLog(BuildId build) throws IOException {
+        Optional<byte[]> localCopy = localStore.findLog(build);
+        return localCopy.isPresent() ? localCopy : findPeerCopy(build);
+    }
+
+    private Optional<byte[]> findPeerCopy(BuildId build) throws IOException {
+        BuildLogProto.ReadLogRequest request = BuildLogProto.ReadLogRequest.newBuilder()
+                .setBuildId(build.value())
+                .build();
+        List<ListenableFuture<BuildLogProto.ReadLogResponse>> responses = peers.stream()
+                .map(peer -> LogReadServiceGrpc.newFutureStub(peer)
+                        .withDeadlineAfter(PEER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .readLog(request))
+                .toList();
+        int errorCount = 0;
+        for (Future<BuildLogProto.ReadLogResponse> response : Futures.inCompletionOrder(responses)) {
+            try {
+                if (response.get().hasContent()) {
+                    return Optional.of(response.get().getContent().toByteArray());
+                }
+            } catch (ExecutionException e) {
+                errorCount++;
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IOException("interrupted while reading the log of build " + build, e);
+            }
+        }
+        if (errorCount > peers.size() / 2) {
+            throw new IOException("this coordinator has no log of build " + build + ", and " + errorCount + " of its "
+                    + peers.size() + " peers did not answer");
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,59 @@
+package io.mergeq.coordinator.logs;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.mergeq.core.BuildId;
+import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.protocol.logs.LogCompression;
+import io.mergeq.protocol.logs.LogUploadServiceGrpc;
+import java.io.IOException;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives logs from workers. */
+final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplBase {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogUploadEndpoint.class);
+
+    /** Bounds the threads and the heap that wait for a slow disk. Workers repeat a refused upload. */
+    private static final int MAX_CONCURRENT_UPLOADS = 64;
+
+    private final LocalLogStore store;
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_UPLOADS);
+
+    LogUploadEndpoint(LocalLogStore store) {
+        this.store = store;
+    }
+
+    @Override
+    public void storeLog(
+            BuildLogProto.StoreLogRequest request, StreamObserver<BuildLogProto.StoreLogResponse> observer) {
+        Status status = tryStore(request);
+        if (status.isOk()) {
+            observer.onNext(BuildLogProto.StoreLogResponse.getDefaultInstance());
+            observer.onCompleted();
+        } else {
+            observer.onError(status.asException());
+        }
+    }
+
+    private Status tryStore(BuildLogProto.StoreLogRequest request) {
+        if (request.getGzipContent().size() > LogCompression.MAX_LOG_BYTES) {
+            return Status.INVALID_ARGUMENT.withDescription(
+                    "gzip_content exceeds " + LogCompression.MAX_LOG_BYTES + " bytes");
+        } else if (!permits.tryAcquire()) {
+            return Status.RESOURCE_EXHAUSTED.withDescription(MAX_CONCURRENT_UPLOADS + " uploads are in progress");
+        }
+        BuildId build = new BuildId(request.getBuildId());
+        try {
+            store.storeLog(
+                    build, request.getBuildFailed(), request.getGzipContent().toByteArray());
+            return Status.OK;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot store the log of build {}: {}", build, e.toString());
+            return Status.UNAVAILABLE.withDescription(e.toString());
+        } finally {
+            permits.release();
+        }
+    }
+}
