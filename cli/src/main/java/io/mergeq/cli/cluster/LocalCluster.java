@@ -47,7 +47,7 @@ public final class LocalCluster {
         stopNodes(listNodes(NodeRole.COORDINATOR));
     }
 
-    List<LocalNode> listNodes(NodeRole role) {
+    public List<LocalNode> listNodes(NodeRole role) {
         return nodes.stream().filter(node -> node.getRole() == role).toList();
     }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param directory holds the node's configuration and logs
  * @param coordinator the node's configuration if it is a coordinator
  */
-record LocalNode(String name, Path directory, Path dataDirectory, Optional<CoordinatorConfig> coordinator) {
+public record LocalNode(String name, Path directory, Path dataDirectory, Optional<CoordinatorConfig> coordinator) {
     static LocalNode load(NodeRole role, Path directory) {
         if (role == NodeRole.WORKER) {
             WorkerConfig config = WorkerConfig.load(role.getConfigFile(directory));
@@ -24,11 +24,11 @@ record LocalNode(String name, Path directory, Path dataDirectory, Optional<Coord
         return new LocalNode(config.nodeId(), directory, config.dataDirectory(), Optional.of(config));
     }
 
-    NodeRole getRole() {
+    public NodeRole getRole() {
         return coordinator.isPresent() ? NodeRole.COORDINATOR : NodeRole.WORKER;
     }
 
-    Optional<URI> findUrl() {
+    public Optional<URI> findUrl() {
         return coordinator.map(config -> config.getHttpUrl(config.getSelf()));
     }
 
@@ -40,11 +40,11 @@ record LocalNode(String name, Path directory, Path dataDirectory, Optional<Coord
                 .orElse(List.of());
     }
 
-    Optional<ProcessHandle> findProcess() {
+    public Optional<ProcessHandle> findProcess() {
         return ProcessLock.findOwner(dataDirectory);
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return findProcess().isPresent();
     }
 
@@ -53,7 +53,7 @@ record LocalNode(String name, Path directory, Path dataDirectory, Optional<Coord
     }
 
     /** Returns the file with the standard output and error of the node's latest process. */
-    Path getConsoleFile() {
+    public Path getConsoleFile() {
         return directory.resolve("console.log");
     }
 }

@@ -4,11 +4,11 @@ import java.nio.file.Path;
 import java.util.Locale;
 
 /** The kind of a node. Its lower-case name is also the command that runs it. */
-enum NodeRole {
+public enum NodeRole {
     COORDINATOR,
     WORKER;
 
-    Path getConfigFile(Path nodeDirectory) {
+    public Path getConfigFile(Path nodeDirectory) {
         return nodeDirectory.resolve(this + ".yaml");
     }
 

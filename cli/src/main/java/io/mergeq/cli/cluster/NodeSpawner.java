@@ -6,14 +6,14 @@ import io.mergeq.cli.node.NodeRunner;
 import java.io.IOException;
 
 /** Starts a node through the launcher script, which chooses its JVM flags. */
-final class NodeSpawner {
+public final class NodeSpawner {
     /** Keeps the terminal's signals from the node: in a new session, or without setsid (macOS) by ignoring them. */
     private static final String DETACH_SCRIPT =
             "command -v setsid >/dev/null && exec setsid \"$@\"; trap '' HUP INT; exec \"$@\"";
 
     private NodeSpawner() {}
 
-    static Process spawnNode(LocalNode node, NodeLifetime lifetime) throws IOException {
+    public static Process spawnNode(LocalNode node, NodeLifetime lifetime) throws IOException {
         String launcher = System.getProperty("mergeq.launcher");
         if (launcher == null) {
             throw new CommandException(

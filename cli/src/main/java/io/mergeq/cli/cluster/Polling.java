@@ -5,13 +5,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Waits for a condition that depends on other processes. */
-final class Polling {
+public final class Polling {
     private static final Duration INTERVAL = Duration.ofMillis(50);
 
     private Polling() {}
 
     /** Returns whether {@code condition} became true within {@code timeout}. */
-    static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {

@@ -1,6 +1,10 @@
 package io.mergeq.cli.replay;
 
+import static io.mergeq.api.simulation.FieldChecks.requirePresent;
+
 import io.mergeq.api.ApiError;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.QueueSummary;
 import io.mergeq.api.events.LogEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs the client's wall clock
  * @param error why the request failed; absent in the response of a successful request
  * @param event the verdict that the client read, with the cluster's time
+ * @param state the response to {@link Operation#READ_CHANGE}
+ * @param queue the response to {@link Operation#READ_QUEUE}
  */
 public record ClientHistoryEntry(
         Type type,
@@ -17,8 +23,18 @@ public record ClientHistoryEntry(
         @Nullable Operation operation,
         @Nullable String change,
         @Nullable ApiError error,
-        @Nullable LogEntry event) {
+        @Nullable LogEntry event,
+        @Nullable ChangeState state,
+        @Nullable QueueSummary queue) {
     public static final String FORMAT = "client-history/1";
+
+    public ClientHistoryEntry {
+        if (requirePresent("type", type) == Type.VERDICT) {
+            requirePresent("event", event);
+        } else if (requirePresent("operation", operation) != Operation.READ_QUEUE) {
+            requirePresent("change", change);
+        }
+    }
 
     /**
      * The first line of the file.
@@ -28,7 +44,7 @@ public record ClientHistoryEntry(
     public record Header(
             String format, String workload, String idPrefix, double speedup, int budget, long eventCursor) {}
 
-    /** A request spans all of its retries. One without a response has an unknown outcome. */
+    /** A request spans all of its retries, and the next response answers it. One without a response has an unknown outcome. */
     public enum Type {
         REQUEST,
         RESPONSE,
@@ -38,6 +54,8 @@ public record ClientHistoryEntry(
     /** What a request asks for. */
     public enum Operation {
         SUBMIT,
-        CANCEL
+        CANCEL,
+        READ_CHANGE,
+        READ_QUEUE
     }
 }

@@ -3,7 +3,10 @@ package io.mergeq.cli.replay;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.QueueSummary;
 import io.mergeq.api.events.LogEntry;
+import io.mergeq.cli.replay.ClientHistoryEntry.Operation;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,13 +19,16 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a client history. It is thread-safe, and flushes each line so that a killed client leaves a usable file. */
-final class HistoryRecorder implements Closeable {
+/**
+ * Writes the history of a client that has one request in flight at a time. It is thread-safe, and flushes each line so
+ * that a killed client leaves a usable file.
+ */
+public final class HistoryRecorder implements Closeable {
     private final Writer writer;
     private final Clock clock;
 
     /** Creates a recorder that discards its lines if {@code file} is null. */
-    HistoryRecorder(@Nullable Path file, ClientHistoryEntry.Header header, Clock clock) throws IOException {
+    public HistoryRecorder(@Nullable Path file, ClientHistoryEntry.Header header, Clock clock) throws IOException {
         this.writer = file == null ? Writer.nullWriter() : Files.newBufferedWriter(file);
         this.clock = clock;
         writeLine(header);
@@ -36,25 +42,33 @@ final class HistoryRecorder implements Closeable {
     Map<String, ApiError> recordRequest(
             ClientHistoryEntry.Operation operation, List<String> changes, Supplier<Map<String, ApiError>> request) {
         changes.forEach(change -> writeLine(new ClientHistoryEntry(
-                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null)));
+                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null, null, null)));
         try {
             Map<String, ApiError> errors = request.get();
             changes.forEach(change -> recordResponse(operation, change, errors.get(change)));
             return errors;
+} catch (ApiException e) {
+changes.forEach(change -> recordResponse(operation, change, e.getError()));
+throw e;
+}
+}
+
+    /** Runs {@code request} between its two lines, and rethrows its failure. */
+    public void recordRequest(Operation operation, @Nullable String change, Supplier<?> request) {
+        writeLine(new ClientHistoryEntry(
+                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null, null, null));
+        try {
+            recordResponse(operation, change, request.get());
         } catch (ApiException e) {
-            changes.forEach(change -> recordResponse(operation, change, e.getError()));
+recordResponse(operation, change, e.getError());
             throw e;
         }
     }
 
     void recordVerdict(LogEntry entry) {
+        String change = entry.event().findChangeId();
         writeLine(new ClientHistoryEntry(
-                ClientHistoryEntry.Type.VERDICT,
-                clock.millis(),
-                null,
-                entry.event().findChangeId(),
-                null,
-                entry));
+                ClientHistoryEntry.Type.VERDICT, clock.millis(), null, change, null, entry, null, null));
     }
 
     @Override
@@ -62,9 +76,16 @@ final class HistoryRecorder implements Closeable {
         writer.close();
     }
 
-    private void recordResponse(ClientHistoryEntry.Operation operation, String change, @Nullable ApiError error) {
+    private void recordResponse(Operation operation, @Nullable String change, Object response) {
         writeLine(new ClientHistoryEntry(
-                ClientHistoryEntry.Type.RESPONSE, clock.millis(), operation, change, error, null));
+                ClientHistoryEntry.Type.RESPONSE,
+                clock.millis(),
+                operation,
+                change,
+                response instanceof ApiError error ? error : null,
+                null,
+                response instanceof ChangeDetail detail ? detail.state() : null,
+                response instanceof QueueSummary queue ? queue : null));
     }
 
     private synchronized void writeLine(Object value) {

@@ -105,6 +105,11 @@ public final class HistoryChecker {
     public CheckReport finishCheck() {
         isLogEnded = true;
         runChecks(PromiseCheck::onLogEnd);
+        return getReport();
+    }
+
+    /** Returns the result for the entries so far. */
+    public CheckReport getReport() {
         return new CheckReport(checks.stream().map(PromiseCheck::getPromise).toList(), eventCount, violation);
     }
 
