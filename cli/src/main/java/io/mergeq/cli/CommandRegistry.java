@@ -24,6 +24,10 @@ final class CommandRegistry {
         CLASS_NAMES.put("cancel", "client.CancelCommand");
         CLASS_NAMES.put("replay", "replay.ReplayCommand");
 
+        // Verification
+        CLASS_NAMES.put("verify", "verify.VerifyCommand");
+        CLASS_NAMES.put("fault-test", "faults.FaultTestCommand");
+
         // Simulation
         CLASS_NAMES.put("simulate", "simulation.SimulateCommand");
         CLASS_NAMES.put("workload", "simulation.WorkloadCommand");

@@ -10,8 +10,12 @@ import io.mergeq.cli.cluster.LocalCluster;
 import io.mergeq.cli.cluster.NodeLifetime;
 import io.mergeq.cli.replay.Replay;
 import io.mergeq.cli.replay.ReplayOptions;
-import io.mergeq.cli.replay.ReplayPrinter;
 import io.mergeq.cli.replay.ReplayResult;
+import io.mergeq.cli.verify.EventSource;
+import io.mergeq.cli.verify.RecordFiles;
+import io.mergeq.cli.verify.RunRecords;
+import io.mergeq.cli.verify.Verification;
+import io.mergeq.cli.verify.VerifiedReplay;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.simulator.generator.LoadParameter;
 import io.mergeq.simulator.generator.Profile;
@@ -19,6 +23,7 @@ import io.mergeq.simulator.generator.WorkloadGenerator;
 import io.mergeq.simulator.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -53,8 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ReplayResult result = runWorkload(generateWorkload());
-        return ReplayPrinter.reportResult(result, output);
+        return runWorkload(generateWorkload());
     }
 
     private Workload generateWorkload() {
@@ -70,7 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private ReplayResult runWorkload(Workload workload) throws IOException, InterruptedException {
+    private int runWorkload(Workload workload) throws IOException, InterruptedException {
         PrintWriter messages = output.getErrorWriter();
         int budget = workload.header().budget();
         try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
@@ -86,7 +90,13 @@ public final class DemoCommand implements Callable<Integer> {
                     "Replaying %d minutes of peak load (%d changes, simulated builds) at %d times real speed.%n",
                     loadMinutes, workload.changes().size(), speedup);
             QueueClient client = new QueueClient(definition.createClientConfig(), Replay.RETRY_TIMEOUT);
-            return new Replay(client, workload, new ReplayOptions(speedup, null, null), messages).run();
+            ReplayOptions options =
+                    new ReplayOptions(speedup, null, directory.root().resolve("history.jsonl"));
+            ReplayResult replay = new Replay(client, workload, options, messages).run();
+            RunRecords records = RunRecords.readRecords(
+                    RecordFiles.findFiles(List.of(directory.root())), EventSource.fromCluster(client));
+            return VerifiedReplay.reportResult(
+                    replay, Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS), output);
         }
     }
 }

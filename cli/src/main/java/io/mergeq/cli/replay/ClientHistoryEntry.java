@@ -44,7 +44,7 @@ public record ClientHistoryEntry(
     public record Header(
             String format, String workload, String idPrefix, double speedup, int budget, long eventCursor) {}
 
-    /** A request spans all of its retries, and the next response answers it. One without a response has an unknown outcome. */
+    /** A request spans all of its retries, and the next response for its change answers it. One without a response has an unknown outcome. */
     public enum Type {
         REQUEST,
         RESPONSE,

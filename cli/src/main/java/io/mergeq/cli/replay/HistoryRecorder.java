@@ -47,11 +47,11 @@ public final class HistoryRecorder implements Closeable {
             Map<String, ApiError> errors = request.get();
             changes.forEach(change -> recordResponse(operation, change, errors.get(change)));
             return errors;
-} catch (ApiException e) {
-changes.forEach(change -> recordResponse(operation, change, e.getError()));
-throw e;
-}
-}
+        } catch (ApiException e) {
+            changes.forEach(change -> recordResponse(operation, change, e.getError()));
+            throw e;
+        }
+    }
 
     /** Runs {@code request} between its two lines, and rethrows its failure. */
     public void recordRequest(Operation operation, @Nullable String change, Supplier<?> request) {
@@ -60,7 +60,7 @@ throw e;
         try {
             recordResponse(operation, change, request.get());
         } catch (ApiException e) {
-recordResponse(operation, change, e.getError());
+            recordResponse(operation, change, e.getError());
             throw e;
         }
     }
@@ -76,7 +76,7 @@ recordResponse(operation, change, e.getError());
         writer.close();
     }
 
-    private void recordResponse(Operation operation, @Nullable String change, Object response) {
+    private void recordResponse(Operation operation, @Nullable String change, @Nullable Object response) {
         writeLine(new ClientHistoryEntry(
                 ClientHistoryEntry.Type.RESPONSE,
                 clock.millis(),

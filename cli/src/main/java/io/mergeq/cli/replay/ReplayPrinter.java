@@ -28,7 +28,8 @@ public final class ReplayPrinter {
         return ExitStatus.SUCCESS;
     }
 
-    private static void printText(ReplayResult result, PrintWriter writer) {
+    /** Prints everything but the checks. */
+    public static void printMetrics(ReplayResult result, PrintWriter writer) {
         Table fields = new Table(
                 "Workload",
                 formatText("%s, budget %d, replayed in %.1f s", result.workload(), result.budget(), result.elapsedS()));
@@ -62,6 +63,10 @@ public final class ReplayPrinter {
                                 "p50 %.1f, p99 %.1f, maximum %.1f ms; at most %.0f ms behind schedule",
                                 latency.p50Ms(), latency.p99Ms(), latency.maxMs(), latency.maxLagMs()))
                 .print(writer);
+    }
+
+    private static void printText(ReplayResult result, PrintWriter writer) {
+        printMetrics(result, writer);
         if (result.check().violation() == null) {
             writer.println();
             Table promises = new Table("CHECK", "HOLDS OVER " + result.check().eventCount() + " EVENTS");

@@ -29,6 +29,12 @@ public final class JsonLinesReader {
 
     /** Passes each line to {@code handler}. Any error becomes a {@link ConfigException} with the file and line. */
     public static void readLines(Path file, LineHandler handler) {
+        readLines(file, Integer.MAX_VALUE, handler);
+    }
+
+    /** Like {@link #readLines(Path, LineHandler)}, but stops after {@code limit} lines that are not blank. */
+    public static void readLines(Path file, int limit, LineHandler handler) {
+        int handledCount = 0;
         int lineNumber = 1;
         try (InputStream input = Files.newInputStream(file);
                 BufferedReader reader = new BufferedReader(new InputStreamReader(
@@ -38,6 +44,9 @@ public final class JsonLinesReader {
                 String content = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
                 if (!content.isBlank()) {
                     handler.handleLine(requireObject(content));
+                    if (++handledCount == limit) {
+                        return;
+                    }
                 }
             }
         } catch (JsonProcessingException exception) {

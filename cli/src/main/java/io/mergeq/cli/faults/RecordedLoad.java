@@ -1,0 +1,112 @@
+package io.mergeq.cli.faults;
+
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.Converters;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.cluster.Polling;
+import io.mergeq.cli.replay.Replay;
+import io.mergeq.cli.replay.ReplayOptions;
+import io.mergeq.cli.replay.ReplayResult;
+import io.mergeq.cli.verify.EventSource;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.simulator.generator.LoadParameter;
+import io.mergeq.simulator.generator.Profile;
+import io.mergeq.simulator.generator.WorkloadGenerator;
+import io.mergeq.simulator.workload.Workload;
+import io.mergeq.simulator.workload.WorkloadChange;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import picocli.CommandLine.Option;
+
+/** Peak load on a cluster, with one {@link PinnedClient} per coordinator. Every client records its history. */
+final class RecordedLoad {
+    static final String EVENT_LOG_NAME = "events.jsonl.gz";
+    /** How long the queue may take to become idle after the last submission and the last fault, in workload time. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofHours(4);
+
+    private static final Duration MIN_DRAIN_TIMEOUT = Duration.ofMinutes(3);
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "The seed of the workload and the faults. Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Option(
+            names = "--speedup",
+            paramLabel = "N",
+            converter = Converters.PositiveInt.class,
+            description = "Divide arrival times and build durations by N. Default: ${DEFAULT-VALUE}.")
+    int speedup = 20;
+
+    /** Returns the peak workload whose arrivals take {@code duration} of real time. */
+    Workload generateWorkload(Duration duration) {
+        double hours = (double) duration.toSeconds() * speedup / TimeUnit.HOURS.toSeconds(1);
+        try {
+            return WorkloadGenerator.generateWorkload(
+                    Profile.PEAK.getDescription().withValue(LoadParameter.HOURS, hours), seed);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "no workload lasts %d s at --speedup %d: %s"
+                            .formatted(duration.toSeconds(), speedup, e.getMessage()),
+                    e);
+        }
+    }
+
+    /** Runs {@code workload} and {@code faults}, waits until the queue is idle, and leaves the histories and the event log in {@code directory}. */
+    ReplayResult runLoad(
+            ClientConfig config, Workload workload, Path directory, PrintWriter warnings, FaultInjector.Action faults)
+            throws IOException, InterruptedException {
+        QueueClient client = new QueueClient(config, Replay.RETRY_TIMEOUT);
+        ReplayOptions options = new ReplayOptions(speedup, null, directory.resolve("history-replay.jsonl"));
+        AtomicReference<ReplayResult> result = new AtomicReference<>();
+        AtomicReference<String> latestChange = new AtomicReference<>("none");
+        CountDownLatch replayEnded = new CountDownLatch(1);
+        Duration drainTimeout = Collections.max(List.of(MIN_DRAIN_TIMEOUT, DRAIN_TIMEOUT.dividedBy(speedup)));
+        double lastSubmitS = workload.changes().stream()
+                        .mapToDouble(WorkloadChange::submitS)
+                        .max()
+                        .orElse(0)
+                / speedup;
+        long lastSubmitNanos = System.nanoTime() + Math.round(lastSubmitS * 1e9);
+        try (TaskGroup tasks = new TaskGroup()) {
+            tasks.startTask(() -> {
+                result.set(new Replay(client, workload, options, warnings).run());
+                replayEnded.countDown();
+            });
+            for (int index = 0; index < config.urls().size(); index++) {
+                PinnedClient pinned =
+                        new PinnedClient(config, config.urls().get(index), latestChange, new Random(seed + index));
+                Path historyFile = directory.resolve("history-pinned-" + (index + 1) + ".jsonl");
+                tasks.startTask(() -> pinned.sendRequests(historyFile, replayEnded));
+            }
+            tasks.startTask(() -> {
+                faults.run();
+                long timeoutNanos = Math.max(0, lastSubmitNanos - System.nanoTime()) + drainTimeout.toNanos();
+                if (!replayEnded.await(timeoutNanos, TimeUnit.NANOSECONDS)) {
+                    EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
+                    throw new CommandException(
+                            ExitStatus.NEGATIVE_RESULT,
+                            "the queue is not idle " + drainTimeout.toSeconds()
+                                    + " s after the last submission and fault");
+                }
+            });
+            tasks.awaitTasks();
+        }
+        // After a timeout, the check of the saved log reports the changes and slots that remain.
+        Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), drainTimeout);
+        EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
+        return Objects.requireNonNull(result.get());
+    }
+}

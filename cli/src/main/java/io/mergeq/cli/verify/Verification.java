@@ -1,0 +1,94 @@
+package io.mergeq.cli.verify;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.Table;
+import io.mergeq.simulator.check.Promise;
+import io.mergeq.simulator.check.Violation;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The result of checking a run's records against every promise, in the form that {@code --json} prints. */
+public record Verification(long eventCount, List<CheckResult> checks) {
+    /** Covers the rounding of clocks on one machine. */
+    public static final int DEFAULT_TOLERANCE_MS = 5;
+
+    /** Runs every check. {@code toleranceMs} is the largest difference between the clocks that wrote the records. */
+    public static Verification checkRecords(RunRecords records, long toleranceMs) {
+        List<CheckResult> checks = new ArrayList<>();
+        records.logReport()
+                .promises()
+                .forEach(promise ->
+                        checks.add(createLogResult(promise, records.logReport().violation())));
+        if (!records.hasEnded()) {
+            checks.add(new CheckResult(
+                    "end",
+                    "log",
+                    CheckResult.Status.UNCHECKED,
+                    "the queue is not idle, so final states and slots are still outstanding"));
+        }
+        WorkerCheck workers = new WorkerCheck(records, toleranceMs);
+        checks.add(runCheck("P1", "clients", new ClientCheck(records, toleranceMs)::checkResponses));
+        checks.add(runCheck("P2", "workers", workers::checkResults));
+        checks.add(runCheck("P3", "workers", workers::checkBudget));
+        checks.add(runCheck(
+                "P4",
+                "faults",
+                () -> new QuorumCheck(records, toleranceMs).checkQuorumLosses(workers.isLogClockAhead())));
+        checks.add(runCheck("P5", "workers", workers::checkRefunds));
+        checks.add(runCheck("P6", "workers", workers::checkStarts));
+        checks.sort(Comparator.comparing(CheckResult::promise));
+        return new Verification(records.logReport().eventCount(), checks);
+    }
+
+    public Verification withChecks(List<CheckResult> results) {
+        return new Verification(
+                eventCount, Stream.concat(checks.stream(), results.stream()).toList());
+    }
+
+    public void printTable(PrintWriter writer) {
+        Table table = new Table("CHECK", "RECORDS", "RESULT", "DETAIL");
+        checks.forEach(check -> table.addRow(check.promise(), check.source(), check.status(), check.detail()));
+        table.print(writer);
+    }
+
+    /** Throws a {@link CommandException} with a negative result if a check has {@code status}. */
+    public void rejectStatus(CheckResult.Status status) {
+        for (CheckResult check : checks) {
+            if (check.status() == status) {
+                throw new CommandException(
+                        ExitStatus.NEGATIVE_RESULT, check.promise() + " is " + status + ": " + check.detail());
+            }
+        }
+    }
+
+    private static CheckResult createLogResult(Promise promise, @Nullable Violation violation) {
+        if (violation == null) {
+            return new CheckResult(promise.id(), "log", CheckResult.Status.HOLDS, promise.description());
+        }
+        return violation.promise().equals(promise)
+                ? new CheckResult(
+                        promise.id(),
+                        "log",
+                        CheckResult.Status.VIOLATED,
+                        violation.message() + ", at " + violation.location())
+                : new CheckResult(
+                        promise.id(),
+                        "log",
+                        CheckResult.Status.UNCHECKED,
+                        "checked only up to " + violation.location());
+    }
+
+    private static CheckResult runCheck(String promise, String source, Supplier<String> check) {
+        try {
+            return new CheckResult(promise, source, CheckResult.Status.HOLDS, check.get());
+        } catch (CheckException e) {
+            return new CheckResult(promise, source, e.status, String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.mergeq.cli.verify;
+
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.Converters;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.ClientConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mergeq verify}. */
+@Command(
+        name = "verify",
+        description = "Check the records of clients, workers and coordinators against the promises.",
+        sortOptions = false)
+public final class VerifyCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "PATH",
+            description = "Record files, or directories to search for them. Default: the local cluster's directory.")
+    private List<Path> paths = new ArrayList<>();
+
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "A local cluster's directory; the same as a PATH.")
+    private List<Path> dataDirectories = new ArrayList<>();
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description =
+                    "Fetch the event log with this client configuration. Default: a saved log among the records, else PATH/client.yaml, else MERGEQ_CONFIG.")
+    private @Nullable Path configFile;
+
+    @Option(
+            names = "--save-events",
+            paramLabel = "FILE",
+            description = "Also save the event log to this new file, for checks without the cluster.")
+    private @Nullable Path savedEventsFile;
+
+    @Option(
+            names = "--clock-tolerance-ms",
+            paramLabel = "N",
+            converter = Converters.PositiveInt.class,
+            description = "The largest difference between the machines' clocks. Default: ${DEFAULT-VALUE}.")
+    private int toleranceMs = Verification.DEFAULT_TOLERANCE_MS;
+
+    @Option(names = "--strict", description = "Also exit with 1 if records are missing for a check.")
+    private boolean strict;
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        List<Path> roots = new ArrayList<>(dataDirectories);
+        roots.addAll(paths);
+        Path localDirectory = ClientOptions.getDefaultClusterDirectory();
+        if (roots.isEmpty()
+                && configFile == null
+                && System.getenv("MERGEQ_CONFIG") == null
+                && Files.exists(localDirectory)) {
+            roots.add(localDirectory);
+        }
+        RecordFiles files = RecordFiles.findFiles(roots);
+        EventSource events = selectEventSource(files.eventLogs, roots);
+        if (savedEventsFile != null) {
+            events.saveEntries(Files.createFile(savedEventsFile));
+        }
+        Verification verification = Verification.checkRecords(RunRecords.readRecords(files, events), toleranceMs);
+        if (output.isJson()) {
+            output.printJson(verification);
+        } else {
+            verification.printTable(output.getWriter());
+        }
+        verification.rejectStatus(CheckResult.Status.VIOLATED);
+        if (strict) {
+            verification.rejectStatus(CheckResult.Status.UNCHECKED);
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private EventSource selectEventSource(List<Path> eventLogs, List<Path> roots) {
+        if (configFile == null && eventLogs.size() > 1) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, "PATH must hold the event log of one cluster, but has " + eventLogs);
+        } else if (configFile == null && eventLogs.size() == 1) {
+            return EventSource.fromFile(eventLogs.get(0));
+        }
+        ClientConfig config = Optional.ofNullable(configFile)
+                .or(() -> roots.stream()
+                        .map(root -> root.resolve(ClientOptions.CONFIG_FILE_NAME))
+                        .filter(Files::exists)
+                        .findFirst())
+                .map(ClientConfig::load)
+                .orElseGet(new ClientOptions()::loadConfig);
+        return EventSource.fromCluster(new QueueClient(config));
+    }
+}
