@@ -1,0 +1,37 @@
+package io.mergeq.benchmarks.cluster;
+
+import io.mergeq.api.QueueSummary;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The measurements of a {@link LoadRun} after its warm-up.
+ *
+ * @param dispatch from the time of a build's funding entry until its worker started it
+ * @param landing from the end of a build on its worker until a client had read a landing that this result decided
+ */
+record LoadResult(
+        Latencies acknowledgement,
+        long failedRequestCount,
+        Latencies dispatch,
+        Latencies landing,
+        double eventsPerSecond,
+        QueueSummary finalQueue,
+        List<String> coordinatorUsage,
+        long workerResidentMib) {
+
+    void print() {
+        System.out.println(
+                "submit acknowledgement: " + acknowledgement + ", " + failedRequestCount + " failed requests");
+        System.out.println("funded to started: " + dispatch);
+        System.out.println("deciding result to landed: " + landing);
+        System.out.printf(
+                Locale.ROOT,
+                "%.0f events a second; at the end %d changes pending and %d builds running%n",
+                eventsPerSecond,
+                finalQueue.pendingCount(),
+                finalQueue.runningBuildCount());
+        coordinatorUsage.forEach(System.out::println);
+        System.out.println("largest worker: peak resident " + workerResidentMib + " MiB");
+    }
+}
