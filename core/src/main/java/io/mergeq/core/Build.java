@@ -50,7 +50,9 @@ public final class Build {
 
     /** Returns whether a pass of this build lands its head if its remaining assumptions hold. */
     public boolean isEligibleForLanding() {
-        return getKind() != BuildKind.PROBE && !record.isContradicted();
+        return getKind() != BuildKind.PROBE
+                && !record.isContradicted()
+                && record.cancelReason() != CancelReason.INVALIDATED;
     }
 
     void recordCancelRequest(CancelReason reason) {

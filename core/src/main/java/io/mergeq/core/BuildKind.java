@@ -7,5 +7,7 @@ public enum BuildKind {
     /** A second build of a running path, against flakes. At most one runs per path. */
     HEDGE,
     /** The head and its stack ancestors on the mainline alone. It gives evidence and never lands a change. */
-    PROBE
+    PROBE,
+    /** The mainline alone, after a direct push. The state machine funds it, and its head is no pending change. */
+    MAINLINE_CHECK
 }

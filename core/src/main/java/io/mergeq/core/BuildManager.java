@@ -22,6 +22,9 @@ final class BuildManager {
 
     void fundBuild(Command.FundBuild command) throws CommandRejectedException {
         PendingChange head = state.requirePendingChange(command.head());
+        if (command.kind() == BuildKind.MAINLINE_CHECK) {
+            throw new CommandRejectedException(INVALID_PATH, "a check of the mainline has no head");
+        }
         if (state.ledger.getFreeSlotCount() == 0) {
             throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a build of " + head);
         }
@@ -33,22 +36,57 @@ final class BuildManager {
             partitionDependencies(head, command.assumesNotLanded(), included, excluded);
         }
         List<Build> samePathBuilds = findSamePathBuilds(head, command.kind(), included);
-        WorkerSession session = state.ledger.chooseSession(getAvoidedWorkers(head, samePathBuilds));
+        chargeBuild(head, command.kind(), included, excluded, getAvoidedWorkers(head, samePathBuilds));
+    }
+
+    Build fundMainlineCheck(List<String> targets) {
+        return chargeBuild(
+                PendingChange.createMainlineHead(targets), BuildKind.MAINLINE_CHECK, List.of(), List.of(), Set.of());
+    }
+
+    void preemptBuild(BuildId id) throws CommandRejectedException {
+        Build build = requireChargedBuild(id);
+        if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+            throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
+        }
+        requestCancel(build, CancelReason.PREEMPTED);
+    }
+
+    /** Cancels the running builds of {@code head}, and discards the results of all its builds. */
+    void invalidateBuilds(PendingChange head) {
+        for (Build build : List.copyOf(head.runningBuilds)) {
+            requestCancel(build, CancelReason.INVALIDATED);
+        }
+        head.getBuilds().forEach(build -> build.recordCancelRequest(CancelReason.INVALIDATED));
+        List<Build> finishedBuilds = List.copyOf(head.conclusiveBuilds);
+        head.conclusiveBuilds.clear();
+        finishedBuilds.forEach(head::addBuild);
+    }
+
+    private Build chargeBuild(
+            PendingChange head,
+            BuildKind kind,
+            List<PendingChange> included,
+            List<PendingChange> excluded,
+            Set<String> avoidedWorkers) {
+        WorkerSession session = state.ledger.chooseSession(avoidedWorkers);
         BuildSpec spec = new BuildSpec(
                 new BuildId(state.nextBuildId++),
                 head.getId(),
-                command.kind(),
+                kind,
                 head.fundedBuildCount++,
                 included.stream().map(PendingChange::getId).toList(),
                 excluded.stream().map(PendingChange::getId).toList(),
                 state.getFinalCount(FinalState.LANDED),
                 session.id(),
                 session.workerName(),
-                state.timeMs);
+                state.timeMs,
+                state.mainline.commit);
         Build build = new Build(head, included, new BuildRecord(spec, null, null, List.of()));
         head.addBuild(build);
         state.ledger.chargeSlot(build);
         state.events.add(new QueueEvent.BuildFunded(spec));
+        return build;
     }
 
     Build requireChargedBuild(BuildId id) throws CommandRejectedException {
@@ -80,7 +118,13 @@ final class BuildManager {
         BuildReport report = cancelledWithoutRequest
                 ? new BuildReport(BuildResult.LOST, List.of(), workerReport.message())
                 : workerReport;
+        if (build.getRecord().cancelReason() == CancelReason.INVALIDATED
+                && report.result().isConclusive()) {
+            report = BuildReport.of(BuildResult.CANCELLED);
+        }
+        // A worker gives a build up for causes outside the change, such as a remote that is down.
         boolean attributable = mayBeCausedByBuild
+                && !cancelledWithoutRequest
                 && state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
         if (report.result().isConclusive()) {
             state.lastConclusiveResultAtMs = state.timeMs;

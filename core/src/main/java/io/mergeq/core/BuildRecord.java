@@ -35,6 +35,11 @@ public record BuildRecord(
         return completion == null ? List.of() : completion.report().failedTargets();
     }
 
+    /** Returns whether the build failed before its command ran, because a change did not apply. */
+    public boolean isMergeFailure() {
+        return completion != null && completion.report().mergeFailure() != null;
+    }
+
     public boolean isContradicted() {
         return !contradictedTargets.isEmpty();
     }

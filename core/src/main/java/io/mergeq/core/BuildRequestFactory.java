@@ -21,7 +21,9 @@ final class BuildRequestFactory {
         for (ChangeId id : spec.assumesLanded()) {
             addWithAncestors(id, spec, changesBySequence);
         }
-        addWithAncestors(spec.head(), spec, changesBySequence);
+        if (spec.kind() != BuildKind.MAINLINE_CHECK) {
+            addWithAncestors(spec.head(), spec, changesBySequence);
+        }
         Set<ChangeId> landedReferences = changesBySequence.values().stream()
                 .flatMap(change -> change.payload().references().stream())
                 .filter(id -> wasLandedAtFunding(id, spec))
@@ -41,7 +43,7 @@ final class BuildRequestFactory {
         ChangeId id = change;
         while (id != null && !wasLandedAtFunding(id, build)) {
             Submission submission = Objects.requireNonNull(state.findSubmission(id));
-            if (changesBySequence.put(getSequence(id), new BuildRequest.TreeChange(id, submission.payload())) != null) {
+            if (changesBySequence.put(getSequence(id), submission.toTreeChange()) != null) {
                 return;
             }
             id = submission.spec().parent();

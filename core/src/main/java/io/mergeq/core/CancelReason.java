@@ -9,5 +9,7 @@ public enum CancelReason {
     /** The planner has a better use for its slot. */
     PREEMPTED,
     /** Its worker session is silent. */
-    SESSION_SUSPECTED
+    SESSION_SUSPECTED,
+    /** The mainline changed under it, or its head was held. Its result does not count, even if it had finished. */
+    INVALIDATED
 }

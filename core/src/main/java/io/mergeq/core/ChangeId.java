@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 /** The client-chosen identifier of a change. */
 public record ChangeId(String value) {
+    /** The head of a {@link BuildKind#MAINLINE_CHECK}. No client may choose this id. */
+    public static final ChangeId MAINLINE = new ChangeId("(mainline)");
+
     @Override
     public String toString() {
         return value;

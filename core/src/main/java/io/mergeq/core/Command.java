@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An input of the state machine. An {@code actor} is the authenticated principal that issued the command. */
 public sealed interface Command {
+    /** The commands about a git remote, which {@link MainlineCommand} declares. */
+    sealed interface RepositoryCommand extends Command permits MainlineCommand {}
+
     /** Sets the first budget. It has no effect on a queue that is already initialized. */
     record InitializeQueue(int budget) implements Command {}
 

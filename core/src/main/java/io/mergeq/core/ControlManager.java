@@ -48,7 +48,7 @@ final class ControlManager {
     }
 
     void setChangeUrgent(Command.SetChangeUrgent command) throws CommandRejectedException {
-        state.requirePendingChange(command.change()).urgent = command.urgent();
+        state.requirePendingOrHeldChange(command.change()).urgent = command.urgent();
         state.events.add(new QueueEvent.UrgencyChanged(command.change(), command.urgent(), command.actor()));
     }
 

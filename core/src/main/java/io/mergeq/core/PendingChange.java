@@ -14,8 +14,8 @@ public final class PendingChange {
     /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
     static final int MAX_INCONCLUSIVE_BUILDS = 32;
 
-    private final ChangeSpec spec;
-    private final long sequence;
+    private ChangeSpec spec;
+    private long sequence;
     private final long acceptedAtMs;
 
     final List<PendingChange> dependencies = new ArrayList<>();
@@ -28,14 +28,26 @@ public final class PendingChange {
     @Nullable
     PendingChange pendingParent;
 
+    @Nullable
+    HoldReason holdReason;
+
     int fundedBuildCount;
     boolean urgent;
+
+    /** Whether the change is outside the graph: final or held. */
     boolean resolved;
 
     PendingChange(ChangeSpec spec, long sequence, long acceptedAtMs) {
         this.spec = spec;
         this.sequence = sequence;
         this.acceptedAtMs = acceptedAtMs;
+    }
+
+    /** Creates the head of a {@link BuildKind#MAINLINE_CHECK}, which never enters the graph. */
+    static PendingChange createMainlineHead(List<String> targets) {
+        PendingChange head = new PendingChange(new ChangeSpec(ChangeId.MAINLINE, "", "", targets, 0, null), -1, 0);
+        head.resolved = true;
+        return head;
     }
 
     public ChangeId getId() {
@@ -53,6 +65,11 @@ public final class PendingChange {
 
     public long getAcceptedAtMs() {
         return acceptedAtMs;
+    }
+
+    /** Returns why the change is held, or null while it is in the graph. */
+    public @Nullable HoldReason getHoldReason() {
+        return holdReason;
     }
 
     public boolean isUrgent() {
@@ -111,6 +128,16 @@ public final class PendingChange {
         return builds;
     }
 
+    void widenTargets() {
+        spec = spec.withAdditionalTargets(List.of(ChangeSpec.ALL_TARGETS));
+    }
+
+    void resetForRelease(long newSequence) {
+        sequence = newSequence;
+        holdReason = null;
+        resolved = false;
+    }
+
     void addBuild(Build build) {
         getBuildList(build.getRecord()).add(build);
         if (inconclusiveBuilds.size() > MAX_INCONCLUSIVE_BUILDS) {
@@ -127,7 +154,9 @@ public final class PendingChange {
         if (result == null) {
             return build.state() == BuildState.RUNNING ? runningBuilds : cancellingBuilds;
         }
-        return result.isConclusive() ? conclusiveBuilds : inconclusiveBuilds;
+        return result.isConclusive() && build.cancelReason() != CancelReason.INVALIDATED
+                ? conclusiveBuilds
+                : inconclusiveBuilds;
     }
 
     @Override

@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 /** An immutable output of the state machine. No event reaches a {@link Payload}. */
 public sealed interface QueueEvent {
+    /** The events about a git remote, which {@link MainlineEvent} declares. */
+    sealed interface RepositoryEvent extends QueueEvent permits MainlineEvent {}
+
     record QueueInitialized(int budget) implements QueueEvent {}
 
     record ChangeAccepted(ChangeSpec spec, long sequence) implements QueueEvent {}

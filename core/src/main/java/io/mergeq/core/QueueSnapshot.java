@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable copy of the replicated state, without the {@link ChangeHistory}.
  *
- * @param changes the pending changes in queue order
+ * @param changes the pending changes in queue order, and then the held ones
  * @param orphanedBuilds the cancelling builds whose heads are final
  */
 public record QueueSnapshot(
@@ -22,6 +22,7 @@ public record QueueSnapshot(
         List<WorkerSession> sessions,
         List<SessionId> closedSessions,
         List<String> drainedWorkers,
+        MainlineSnapshot mainline,
         List<Change> changes,
         List<BuildRecord> orphanedBuilds) {
     /** One pending change. The order of {@code builds} is significant. */
@@ -30,6 +31,7 @@ public record QueueSnapshot(
             long sequence,
             long acceptedAtMs,
             boolean urgent,
+            @Nullable HoldReason holdReason,
             int fundedBuildCount,
             List<BuildRecord> builds) {}
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class QueueState implements QueueView {
     final DependencyGraph graph = new DependencyGraph();
     final SlotLedger ledger = new SlotLedger();
+    final MainlineState mainline = new MainlineState();
     final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
     final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
     final ChangeHistory history;
@@ -76,6 +77,17 @@ final class QueueState implements QueueView {
         return landingPause;
     }
 
+    @Override
+    public MainlineView getMainline() {
+        return mainline;
+    }
+
+    @Override
+    public @Nullable PendingChange findUndecidedChange(ChangeId id) {
+        PendingChange change = graph.findChange(id);
+        return change != null ? change : mainline.heldChanges.get(id);
+    }
+
     @Nullable
     Submission findSubmission(ChangeId id) {
         Submission submission = pendingSubmissions.get(id);
@@ -93,8 +105,26 @@ final class QueueState implements QueueView {
         return change == null ? null : change.outcome().verdict();
     }
 
+    /** Returns a change that is in the graph. */
     PendingChange requirePendingChange(ChangeId id) throws CommandRejectedException {
-        PendingChange change = graph.findChange(id);
+        PendingChange change = requirePendingOrHeldChange(id);
+        if (change.holdReason != null) {
+            throw new CommandRejectedException(Rejection.Reason.INVALID_ARGUMENT, "change " + id + " is held");
+        }
+        return change;
+    }
+
+    /** Returns a pending or held change that may still receive any verdict. */
+    PendingChange requireUndecidedChange(ChangeId id) throws CommandRejectedException {
+        if (mainline.isLanding(id)) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.CHANGE_LANDING, "change " + id + " is being pushed to the mainline");
+        }
+        return requirePendingOrHeldChange(id);
+    }
+
+    PendingChange requirePendingOrHeldChange(ChangeId id) throws CommandRejectedException {
+        PendingChange change = findUndecidedChange(id);
         if (change != null) {
             return change;
         }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every command is validated against the current state before it mutates anything, so a stale or wrong planner
  * cannot break a promise. Landing, refutation and the failure of stacked changes need no command of their own: they
- * happen in the transition that makes them due.
+ * happen in the transition that makes them due. With a repository, a change lands only through a {@link LandingIntent}.
  */
 public final class QueueStateMachine {
     private final QueueState state;
@@ -19,6 +19,8 @@ public final class QueueStateMachine {
     private final SessionManager sessions;
     private final ControlManager controls;
     private final BuildRequestFactory buildRequests;
+    private final MainlineChecker checker;
+    private final LandingManager landings;
 
     /** Creates an empty queue with a budget of 0. */
     public QueueStateMachine(ChangeHistory history) {
@@ -33,6 +35,8 @@ public final class QueueStateMachine {
         this.sessions = new SessionManager(state, builds, verdicts);
         this.controls = new ControlManager(state, verdicts);
         this.buildRequests = new BuildRequestFactory(state);
+        this.checker = new MainlineChecker(state, builds, verdicts.getHolds());
+        this.landings = new LandingManager(state, builds, verdicts, checker);
     }
 
     /** Restores a queue from {@code snapshot} and the {@code history} as it was at that snapshot. */
@@ -66,7 +70,9 @@ public final class QueueStateMachine {
         } catch (CommandRejectedException exception) {
             return new Transition(state.timeMs, List.of(), exception.toRejection());
         }
+        checker.concludeFinishedCheck();
         verdicts.evaluateScheduledChanges();
+        checker.fundDueCheck();
         List<QueueEvent> events = List.copyOf(state.events);
         state.events.clear();
         return new Transition(state.timeMs, events, null);
@@ -80,7 +86,7 @@ public final class QueueStateMachine {
         } else if (command instanceof Command.SubmitChange submit) {
             submissions.submitChange(submit.submission());
         } else if (command instanceof Command.PreemptBuild preempt) {
-            builds.requestCancel(builds.requireChargedBuild(preempt.build()), CancelReason.PREEMPTED);
+            builds.preemptBuild(preempt.build());
         } else if (command instanceof Command.FailChange fail) {
             verdicts.failChange(fail);
         } else if (command instanceof Command.CancelChange cancel) {
@@ -103,6 +109,8 @@ public final class QueueStateMachine {
             controls.setWorkerDrained(drain);
         } else if (command instanceof Command.SetChangeUrgent urgency) {
             controls.setChangeUrgent(urgency);
+        } else if (command instanceof MainlineCommand mainline) {
+            landings.applyCommand(mainline);
         } else {
             throw new IllegalArgumentException("unsupported command " + command);
         }

@@ -25,4 +25,10 @@ public interface QueueView {
 
     @Nullable
     LandingPause getLandingPause();
+
+    MainlineView getMainline();
+
+    /** Returns the change {@code id} if it is pending or held. */
+    @Nullable
+    PendingChange findUndecidedChange(ChangeId id);
 }

@@ -7,23 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Converts between the mutable state and its snapshot. Dependency edges are recomputed, not stored. */
 final class SnapshotConverter {
     private SnapshotConverter() {}
 
     static QueueSnapshot createSnapshot(QueueState state) {
-        List<QueueSnapshot.Change> changes = state.graph.getChanges().stream()
+        List<QueueSnapshot.Change> changes = Stream.concat(
+                        state.graph.getChanges().stream(), state.mainline.getHeldChanges().stream())
                 .map(change -> new QueueSnapshot.Change(
                         Objects.requireNonNull(state.pendingSubmissions.get(change.getId())),
                         change.getSequence(),
                         change.getAcceptedAtMs(),
                         change.urgent,
+                        change.holdReason,
                         change.fundedBuildCount,
                         change.getBuilds().stream().map(Build::getRecord).toList()))
                 .toList();
         List<BuildRecord> orphanedBuilds = state.ledger.getChargedBuilds().stream()
-                .filter(build -> build.getHead().resolved)
+                .filter(build -> build.getHead().resolved && build.getHead().holdReason == null)
                 .map(Build::getRecord)
                 .toList();
         return new QueueSnapshot(
@@ -38,6 +41,7 @@ final class SnapshotConverter {
                 state.ledger.getSessions(),
                 List.copyOf(state.closedSessions),
                 List.copyOf(state.ledger.getDrainedWorkers()),
+                state.mainline.createSnapshot(),
                 changes,
                 orphanedBuilds);
     }
@@ -51,6 +55,7 @@ final class SnapshotConverter {
         state.lastConclusiveResultAtMs = snapshot.lastConclusiveResultAtMs();
         state.finalCounts.putAll(snapshot.finalCounts());
         state.landingPause = snapshot.landingPause();
+        state.mainline.restoreSnapshot(snapshot.mainline());
         state.ledger.setBudget(snapshot.budget());
         snapshot.drainedWorkers().forEach(name -> state.ledger.setWorkerDrained(name, true));
         snapshot.sessions().forEach(state.ledger::putSession);
@@ -60,7 +65,13 @@ final class SnapshotConverter {
             builds.addAll(restoreChange(change, state).getBuilds());
         }
         for (BuildRecord record : snapshot.orphanedBuilds()) {
-            builds.add(restoreOrphanedBuild(record, history));
+            if (record.spec().kind() == BuildKind.MAINLINE_CHECK) {
+                state.mainline.check = new Build(
+                        PendingChange.createMainlineHead(snapshot.mainline().checkTargets()), List.of(), record);
+                builds.add(state.mainline.check);
+            } else {
+                builds.add(restoreOrphanedBuild(record, history));
+            }
         }
         builds.stream()
                 .filter(build -> build.getRecord().state() != BuildState.FINISHED)
@@ -73,7 +84,13 @@ final class SnapshotConverter {
         PendingChange change = new PendingChange(stored.submission().spec(), stored.sequence(), stored.acceptedAtMs());
         change.urgent = stored.urgent();
         change.fundedBuildCount = stored.fundedBuildCount();
-        state.graph.addChange(change);
+        change.holdReason = stored.holdReason();
+        if (change.holdReason == null) {
+            state.graph.addChange(change);
+        } else {
+            change.resolved = true;
+            state.mainline.heldChanges.put(change.getId(), change);
+        }
         state.pendingSubmissions.put(change.getId(), stored.submission());
         for (BuildRecord record : stored.builds()) {
             Set<ChangeId> includedIds = new HashSet<>(record.spec().assumesLanded());

@@ -6,4 +6,8 @@ package io.mergeq.core;
  * @param submitter the authenticated principal
  * @param contentDigest a digest of the request; a repeated id is a retry if and only if the digests are equal
  */
-public record Submission(ChangeSpec spec, Payload payload, String submitter, String contentDigest) {}
+public record Submission(ChangeSpec spec, Payload payload, String submitter, String contentDigest) {
+    public BuildRequest.TreeChange toTreeChange() {
+        return new BuildRequest.TreeChange(spec.id(), payload);
+    }
+}

@@ -16,6 +16,9 @@ final class SubmissionManager {
 
     void submitChange(Submission submission) throws CommandRejectedException {
         ChangeSpec spec = submission.spec();
+        if (spec.id().equals(ChangeId.MAINLINE)) {
+            throw new CommandRejectedException(Rejection.Reason.INVALID_ARGUMENT, "id " + spec.id() + " is reserved");
+        }
         Submission existing = state.findSubmission(spec.id());
         if (existing != null) {
             if (!existing.contentDigest().equals(submission.contentDigest())) {
@@ -27,7 +30,7 @@ final class SubmissionManager {
         boolean orphaned = false;
         ChangeId parentId = spec.parent();
         if (parentId != null) {
-            PendingChange parent = state.graph.findChange(parentId);
+            PendingChange parent = state.findUndecidedChange(parentId);
             Verdict parentVerdict = state.findVerdict(parentId);
             if (parent != null) {
                 // Inheriting the targets makes every pending ancestor a dependency.
@@ -46,6 +49,8 @@ final class SubmissionManager {
         state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence()));
         if (orphaned) {
             verdicts.scheduleOrphanFailure(change);
+        } else if (verdicts.getHolds().hasHeldParent(change)) {
+            verdicts.getHolds().holdChange(change, HoldReason.PARENT_HELD);
         }
     }
 
@@ -59,7 +64,7 @@ final class SubmissionManager {
                     PERMISSION_DENIED, "only the submitter of change " + id + " or an administrator may cancel it");
         }
         if (!(state.findVerdict(id) instanceof Verdict.Cancelled)) {
-            verdicts.resolveChange(state.requirePendingChange(id), new Verdict.Cancelled(command.actor()));
+            verdicts.resolveChange(state.requireUndecidedChange(id), new Verdict.Cancelled(command.actor()));
         }
     }
 }

@@ -11,7 +11,13 @@ public sealed interface Verdict {
      *
      * @param mainlineIndex the number of changes that landed before this one
      */
-    record Landed(BuildId build, long mainlineIndex) implements Verdict {
+    record Landed(
+            BuildId build, long mainlineIndex, @Nullable String commit) implements Verdict {
+        /** Creates the verdict of a queue without a repository. */
+        public Landed(BuildId build, long mainlineIndex) {
+            this(build, mainlineIndex, null);
+        }
+
         @Override
         public FinalState state() {
             return FinalState.LANDED;

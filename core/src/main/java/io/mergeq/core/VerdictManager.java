@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class VerdictManager {
     private final QueueState state;
     private final BuildManager builds;
+    private final HoldManager holds;
 
     /** The changes whose verdict must be re-evaluated before the transition ends. */
     private final NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
@@ -24,6 +25,11 @@ final class VerdictManager {
     VerdictManager(QueueState state, BuildManager builds) {
         this.state = state;
         this.builds = builds;
+        this.holds = new HoldManager(state, builds, worklist::add);
+    }
+
+    HoldManager getHolds() {
+        return holds;
     }
 
     void failChange(Command.FailChange command) throws CommandRejectedException {
@@ -33,7 +39,7 @@ final class VerdictManager {
             throw new CommandRejectedException(
                     INSUFFICIENT_EVIDENCE, "change " + change + " has no confirmed failure whose assumptions held");
         }
-        resolveChange(change, verdict);
+        resolveOrHoldChange(change, verdict);
     }
 
     void scheduleEvaluation(PendingChange change) {
@@ -50,12 +56,15 @@ final class VerdictManager {
         for (PendingChange change = worklist.pollFirst(); change != null; change = worklist.pollFirst()) {
             Verdict verdict = change.resolved ? null : findDueVerdict(change);
             if (verdict != null) {
-                resolveChange(change, verdict);
+                resolveOrHoldChange(change, verdict);
             }
         }
     }
 
     void resolveChange(PendingChange change, Verdict verdict) {
+        if (change.holdReason != null) {
+            holds.releaseStack(change);
+        }
         int eventIndex = state.events.size();
         for (Build build : List.copyOf(change.runningBuilds)) {
             builds.requestCancel(build, CancelReason.HEAD_RESOLVED);
@@ -84,6 +93,20 @@ final class VerdictManager {
                 new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
     }
 
+    /** Holds {@code change} instead of failing it if a direct push may be the cause of its failure. */
+    private void resolveOrHoldChange(PendingChange change, Verdict verdict) {
+        if (verdict instanceof Verdict.Failed failed
+                && (failed.reason() == FailureReason.BUILD_FAILED || failed.reason() == FailureReason.BUILDS_LOST)
+                && state.mainline.unverifiedTargets.intersects(
+                        List.of(Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS)))) {
+            holds.holdChange(
+                    change,
+                    state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
+        } else {
+            resolveChange(change, verdict);
+        }
+    }
+
     private @Nullable Verdict findDueVerdict(PendingChange change) {
         if (orphans.remove(change)) {
             String message = "stack parent " + change.getSpec().parent() + " did not land";
@@ -91,9 +114,13 @@ final class VerdictManager {
         }
         Build landingBuild = VerdictRules.findLandingBuild(change);
         if (landingBuild != null) {
-            return state.landingPause == null
+            return state.landingPause == null && state.mainline.commit == null
                     ? new Verdict.Landed(landingBuild.getId(), state.getFinalCount(FinalState.LANDED))
                     : null;
+        }
+        Verdict mergeFailure = VerdictRules.findMergeFailure(change);
+        if (mergeFailure != null) {
+            return mergeFailure;
         }
         if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
             String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
@@ -110,6 +137,12 @@ final class VerdictManager {
         BuildId build = failure.build().getId();
         String message =
                 "build " + build + " failed" + (failure.target() == null ? "" : " on target " + failure.target());
+        BuildCompletion completion =
+                Objects.requireNonNull(failure.build().getRecord().completion());
+        if (failure.build().getSpec().mainlineCommit() != null
+                && !completion.report().message().isEmpty()) {
+            message += ": " + completion.report().message();
+        }
         return new Verdict.Failed(FailureReason.BUILD_FAILED, message, build, failure.target(), conflictsWith);
     }
 }

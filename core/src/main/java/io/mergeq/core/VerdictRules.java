@@ -1,7 +1,9 @@
 package io.mergeq.core;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,43 @@ public final class VerdictRules {
     /** Returns a passed build that assumed exactly the outcomes of the dependencies, once all of them are final. */
     public static @Nullable Build findLandingBuild(PendingChange change) {
         return change.dependencies.isEmpty() ? findEligiblePass(change) : null;
+    }
+
+    /** Returns up to {@code limit} changes that one push can land, in queue order. */
+    public static List<PendingChange> findLandableChanges(QueueView queue, int limit) {
+        Set<PendingChange> landable = new LinkedHashSet<>();
+        for (PendingChange change : queue.getPendingChanges()) {
+            if (landable.size() < limit && canLandAfter(change, landable)) {
+                landable.add(change);
+            }
+        }
+        return List.copyOf(landable);
+    }
+
+    /** Returns whether {@code change} has a passed build that matches once {@code earlierChanges} have landed. */
+    static boolean canLandAfter(PendingChange change, Set<PendingChange> earlierChanges) {
+        return earlierChanges.containsAll(change.dependencies)
+                && change.conclusiveBuilds.stream()
+                        .anyMatch(build -> build.getRecord().result() == BuildResult.PASSED
+                                && build.isEligibleForLanding()
+                                && change.dependencies.stream().allMatch(build::includesDependency));
+    }
+
+    /** Returns the verdict of a change that did not apply in a build whose assumptions held. Merging has no flakes. */
+    static @Nullable Verdict findMergeFailure(PendingChange change) {
+        if (change.dependencies.isEmpty()) {
+            for (Build build : change.conclusiveBuilds) {
+                BuildReport report =
+                        Objects.requireNonNull(build.getRecord().completion()).report();
+                MergeFailure failure = report.mergeFailure();
+                if (failure != null
+                        && failure.change().equals(change.getId())
+                        && !build.getRecord().isContradicted()) {
+                    return new Verdict.Failed(failure.reason(), report.message(), build.getId(), null, null);
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns the failed builds of {@code change} whose assumptions held, unless a passed build overrides them. */
@@ -148,6 +187,7 @@ public final class VerdictRules {
         return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds)
                 .filter(build -> build != failure.build())
                 .map(Build::getRecord)
+                .filter(record -> !record.isMergeFailure())
                 .anyMatch(record ->
                         record.result() == BuildResult.FAILED && canShareCause(failure, record.failedTargets()));
     }

@@ -92,7 +92,7 @@ class LandingTest {
 
     @Test
     void pathRunsAtMostOneBuildOfEachKind() {
-        for (BuildKind kind : BuildKind.values()) {
+        for (BuildKind kind : List.of(BuildKind.SPECULATIVE, BuildKind.HEDGE, BuildKind.PROBE)) {
             queue.fundBuild("a", kind);
             queue.assertRejected(TestQueue.createFunding("a", kind), Rejection.Reason.DUPLICATE_BUILD);
         }

@@ -173,6 +173,64 @@ public sealed interface LogEvent {
     @JsonTypeName("worker_drain_changed")
     record WorkerDrainChanged(String worker, boolean drained, String actor) implements LogEvent {}
 
+    /** Somebody else moved the mainline. {@code landedChanges} are the changes that its new commits already hold. */
+    @JsonTypeName("mainline_updated")
+    record MainlineUpdated(
+            @Nullable String oldCommit,
+            String commit,
+            boolean rewritten,
+            List<String> targets,
+            List<String> landedChanges)
+            implements LogEvent {}
+
+    @JsonTypeName("mainline_broken")
+    record MainlineBroken(String commit, String build, List<String> targets) implements LogEvent {}
+
+    @JsonTypeName("mainline_verified")
+    record MainlineVerified(String build) implements LogEvent {}
+
+    @JsonTypeName("landing_begun")
+    record LandingBegun(String intent, String commit, List<String> changes) implements LogEvent {}
+
+    @JsonTypeName("landing_abandoned")
+    record LandingAbandoned(String intent, String reason) implements LogEvent {}
+
+    @JsonTypeName("builds_invalidated")
+    record BuildsInvalidated(String change) implements LogEvent {
+        public BuildsInvalidated {
+            requirePresent("change", change);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("change_held")
+    record ChangeHeld(String change, String reason) implements LogEvent {
+        public ChangeHeld {
+            requirePresent("change", change);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
+    @JsonTypeName("change_released")
+    record ChangeReleased(String change, List<String> targets) implements LogEvent {
+        public ChangeReleased {
+            requirePresent("change", change);
+        }
+
+        @Override
+        public String findChangeId() {
+            return change;
+        }
+    }
+
     /** An event of a type that this version does not define. */
     @JsonTypeName("unknown")
     record Unknown() implements LogEvent {}

@@ -6,6 +6,7 @@ import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Verdict;
 import io.mergeq.core.WorkerSession;
@@ -72,6 +73,8 @@ final class LogEventMapper {
             return new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
         } else if (event instanceof QueueEvent.UrgencyChanged changed) {
             return new LogEvent.UrgencyChanged(changed.change().value(), changed.urgent(), changed.actor());
+        } else if (event instanceof MainlineEvent mainline) {
+            return MainlineEventMapper.mapEvent(mainline);
         }
         throw new IllegalArgumentException("unsupported event " + event);
     }
@@ -117,7 +120,7 @@ final class LogEventMapper {
         } else if (event instanceof LogEvent.UrgencyChanged changed) {
             return new LogEvent.UrgencyChanged(mapper.apply(changed.change()), changed.urgent(), changed.actor());
         }
-        return event;
+        return MainlineEventMapper.mapChangeIds(event, mapper);
     }
 
     private static LogEvent mapVerdict(String change, Verdict verdict) {

@@ -14,12 +14,18 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.FailureReason;
+import io.mergeq.core.HoldReason;
+import io.mergeq.core.LandingIntent;
+import io.mergeq.core.MainlineBreakage;
+import io.mergeq.core.MainlineEvent;
+import io.mergeq.core.MainlineUpdate;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.Verdict;
 import io.mergeq.core.WorkerSession;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LogEntryTest {
@@ -38,6 +44,7 @@ class LogEntryTest {
             SESSION.id(),
             "w",
             0);
+    private static final List<LandingIntent.Member> MEMBERS = List.of(new LandingIntent.Member(CHANGE.id(), "c1"));
     private static final List<QueueEvent> EVENTS = List.of(
             new QueueEvent.QueueInitialized(8),
             new QueueEvent.ChangeAccepted(CHANGE, 1),
@@ -54,12 +61,26 @@ class LogEntryTest {
             new QueueEvent.BudgetChanged(9, "admin"),
             new QueueEvent.LandingPaused("release", "admin"),
             new QueueEvent.LandingResumed("admin"),
+            new MainlineEvent.MainlineUpdated(
+                    new MainlineUpdate("c0", "c1", true, List.of("t"), false, MEMBERS, List.of())),
+            new MainlineEvent.MainlineBroken(new MainlineBreakage("c1", BUILD.id(), List.of("t"))),
+            new MainlineEvent.MainlineVerified(BUILD.id()),
+            new MainlineEvent.LandingBegun(new LandingIntent("i", "c0", "", 0, MEMBERS)),
+            new MainlineEvent.LandingAbandoned("i", "reason"),
+            new MainlineEvent.BuildsInvalidated(CHANGE.id()),
+            new MainlineEvent.ChangeHeld(CHANGE.id(), HoldReason.MAINLINE_BROKEN),
+            new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),
             new QueueEvent.WorkerDrainChanged("w", true, "admin"),
             new QueueEvent.UrgencyChanged(CHANGE.id(), true, "admin"));
 
     @Test
     void roundTripsEveryQueueEvent() throws IOException {
-        assertThat(EVENTS).<Class<?>>extracting(Object::getClass).contains(QueueEvent.class.getPermittedSubclasses());
+        assertThat(EVENTS)
+                .<Class<?>>extracting(Object::getClass)
+                .containsAll(Stream.of(QueueEvent.class.getPermittedSubclasses())
+                        .filter(Class::isRecord)
+                        .toList())
+                .contains(MainlineEvent.class.getPermittedSubclasses());
         for (QueueEvent event : EVENTS) {
             LogEntry entry = LogEntry.fromQueueEvent(1500, event);
             assertThat(MAPPER.readValue(MAPPER.writeValueAsString(entry), LogEntry.class))

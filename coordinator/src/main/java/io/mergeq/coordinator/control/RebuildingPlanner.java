@@ -38,9 +38,12 @@ final class RebuildingPlanner implements Planner {
 
     @Override
     public void observeTransition(Transition transition) {
+        if (PlannerEvents.requiresRebuild(transition)) {
+            delegate = null;
+        }
         try {
             if (delegate != null) {
-                delegate.observeTransition(transition);
+                delegate.observeTransition(PlannerEvents.removeMainlineEvents(transition));
             }
         } catch (RuntimeException e) {
             discardPlanner(e);

@@ -1,6 +1,7 @@
 package io.mergeq.planner.baseline;
 
 import io.mergeq.core.Build;
+import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildState;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
@@ -47,7 +48,9 @@ final class GreedyAllocator {
             if (build.getRecord().state() == BuildState.CANCELLING) {
                 return List.of();
             }
-            newestBuild = build;
+            if (build.getKind() != BuildKind.MAINLINE_CHECK) {
+                newestBuild = build;
+            }
         }
         return newestBuild == null ? List.of() : List.of(new Command.PreemptBuild(newestBuild.getId()));
     }

@@ -9,6 +9,8 @@ import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.CancelReason;
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.MergeFailure;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.WorkerSession;
 import java.util.List;
@@ -18,18 +20,30 @@ public final class BuildCodec {
     private BuildCodec() {}
 
     public static TypesProto.BuildReport encodeReport(BuildReport report) {
-        return TypesProto.BuildReport.newBuilder()
+        var message = TypesProto.BuildReport.newBuilder()
                 .setResult(EnumCodec.convertEnum(report.result(), TypesProto.BuildReport.Result.class))
                 .addAllFailedTargets(report.failedTargets())
-                .setMessage(report.message())
-                .build();
+                .setMessage(report.message());
+        MergeFailure failure = report.mergeFailure();
+        if (failure != null) {
+            message.getMergeFailureBuilder()
+                    .setChange(failure.change().value())
+                    .setReason(EnumCodec.convertEnum(failure.reason(), TypesProto.Verdict.Failed.Reason.class));
+        }
+        return message.build();
     }
 
     public static BuildReport decodeReport(TypesProto.BuildReport message) {
+        var failure = message.getMergeFailure();
         return new BuildReport(
                 EnumCodec.convertEnum(message.getResult(), BuildResult.class),
                 message.getFailedTargetsList(),
-                message.getMessage());
+                message.getMessage(),
+                message.hasMergeFailure()
+                        ? new MergeFailure(
+                                new ChangeId(failure.getChange()),
+                                EnumCodec.convertEnum(failure.getReason(), FailureReason.class))
+                        : null);
     }
 
     static TypesProto.BuildSpec encodeSpec(BuildSpec spec) {

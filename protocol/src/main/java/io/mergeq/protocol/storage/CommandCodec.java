@@ -4,6 +4,7 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.core.MainlineCommand;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SessionId;
 
@@ -71,6 +72,8 @@ public final class CommandCodec {
                     .setChange(urgency.change().value())
                     .setUrgent(urgency.urgent())
                     .setActor(urgency.actor());
+        } else if (command instanceof MainlineCommand mainline) {
+            message.setMainline(MainlineCommandCodec.encodeCommand(mainline));
         } else {
             throw new IllegalArgumentException("unsupported command " + command);
         }
@@ -142,6 +145,7 @@ public final class CommandCodec {
                 yield new Command.SetChangeUrgent(
                         new ChangeId(urgency.getChange()), urgency.getUrgent(), urgency.getActor());
             }
+            case MAINLINE -> MainlineCommandCodec.decodeCommand(message.getMainline());
             case TYPE_NOT_SET ->
                 throw new StoredFormatException("command has a type that this release does not support: fields "
                         + message.getUnknownFields().asMap().keySet());

@@ -3,6 +3,7 @@ package io.mergeq.protocol.storage;
 import io.mergeq.core.CancelReason;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -57,6 +58,8 @@ public final class EventCodec {
                     .setChange(urgency.change().value())
                     .setUrgent(urgency.urgent())
                     .setActor(urgency.actor());
+        } else if (event instanceof MainlineEvent mainline) {
+            message.setMainline(MainlineEventCodec.encodeEvent(mainline));
         } else {
             throw new IllegalArgumentException("unsupported event " + event);
         }
@@ -111,6 +114,7 @@ public final class EventCodec {
                 yield new QueueEvent.UrgencyChanged(
                         new ChangeId(urgency.getChange()), urgency.getUrgent(), urgency.getActor());
             }
+            case MAINLINE -> MainlineEventCodec.decodeEvent(message.getMainline());
             case TYPE_NOT_SET -> throw new StoredFormatException("event has a type that this release does not support");
         };
         return new TimedEvent(message.getTimeMs(), event);

@@ -8,6 +8,7 @@ import io.mergeq.core.FinalChange;
 import io.mergeq.core.Submission;
 import io.mergeq.core.Verdict;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** Converts final changes to and from history rows. The history store versions and checksums its rows. */
 public final class FinalChangeCodec {
@@ -43,6 +44,7 @@ public final class FinalChangeCodec {
         var message = TypesProto.Verdict.newBuilder();
         if (verdict instanceof Verdict.Landed landed) {
             message.getLandedBuilder().setBuildId(landed.build().value()).setMainlineIndex(landed.mainlineIndex());
+            Optional.ofNullable(landed.commit()).ifPresent(message.getLandedBuilder()::setCommit);
         } else if (verdict instanceof Verdict.Failed failed) {
             var failure = message.getFailedBuilder()
                     .setReason(EnumCodec.convertEnum(failed.reason(), TypesProto.Verdict.Failed.Reason.class))
@@ -68,7 +70,10 @@ public final class FinalChangeCodec {
         return switch (message.getTypeCase()) {
             case LANDED -> {
                 var landed = message.getLanded();
-                yield new Verdict.Landed(new BuildId(landed.getBuildId()), landed.getMainlineIndex());
+                yield new Verdict.Landed(
+                        new BuildId(landed.getBuildId()),
+                        landed.getMainlineIndex(),
+                        landed.hasCommit() ? landed.getCommit() : null);
             }
             case FAILED -> {
                 var failed = message.getFailed();

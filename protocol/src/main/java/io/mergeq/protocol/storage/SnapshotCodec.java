@@ -1,6 +1,7 @@
 package io.mergeq.protocol.storage;
 
 import io.mergeq.core.FinalState;
+import io.mergeq.core.HoldReason;
 import io.mergeq.core.LandingPause;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.SessionId;
@@ -22,6 +23,7 @@ public final class SnapshotCodec {
                 .setNextBuildId(snapshot.nextBuildId())
                 .setLastConclusiveResultAtMs(snapshot.lastConclusiveResultAtMs())
                 .setBudget(snapshot.budget())
+                .setMainline(MainlineCodec.encodeSnapshot(snapshot.mainline()))
                 .addAllDrainedWorkers(snapshot.drainedWorkers())
                 .addAllOrphanedBuilds(BuildCodec.encodeRecords(snapshot.orphanedBuilds()));
         new TreeMap<>(snapshot.finalCounts())
@@ -65,6 +67,7 @@ public final class SnapshotCodec {
                         .toList(),
                 message.getClosedSessionsList().stream().map(SessionId::new).toList(),
                 List.copyOf(message.getDrainedWorkersList()),
+                MainlineCodec.decodeSnapshot(message.getMainline()),
                 message.getChangesList().stream()
                         .map(SnapshotCodec::decodeChange)
                         .toList(),
@@ -72,14 +75,17 @@ public final class SnapshotCodec {
     }
 
     private static SnapshotProto.QueueSnapshot.Change encodeChange(QueueSnapshot.Change change) {
-        return SnapshotProto.QueueSnapshot.Change.newBuilder()
+        var message = SnapshotProto.QueueSnapshot.Change.newBuilder()
                 .setSubmission(ChangeCodec.encodeSubmission(change.submission()))
                 .setSequence(change.sequence())
                 .setAcceptedAtMs(change.acceptedAtMs())
                 .setUrgent(change.urgent())
                 .setFundedBuildCount(change.fundedBuildCount())
-                .addAllBuilds(BuildCodec.encodeRecords(change.builds()))
-                .build();
+                .addAllBuilds(BuildCodec.encodeRecords(change.builds()));
+        if (change.holdReason() != null) {
+            message.setHoldReason(EnumCodec.convertEnum(change.holdReason(), MainlineProto.HoldReason.class));
+        }
+        return message.build();
     }
 
     private static QueueSnapshot.Change decodeChange(SnapshotProto.QueueSnapshot.Change message) {
@@ -88,6 +94,7 @@ public final class SnapshotCodec {
                 message.getSequence(),
                 message.getAcceptedAtMs(),
                 message.getUrgent(),
+                message.hasHoldReason() ? EnumCodec.convertEnum(message.getHoldReason(), HoldReason.class) : null,
                 message.getFundedBuildCount(),
                 BuildCodec.decodeRecords(message.getBuildsList()));
     }

@@ -1,0 +1,166 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
+import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
+import static io.mergeq.core.Rejection.Reason.STALE_MAINLINE;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies landing intents, and the moves of the mainline that others make. At most one intent is open. */
+final class LandingManager {
+    private final QueueState state;
+    private final MainlineState mainline;
+    private final BuildManager builds;
+    private final VerdictManager verdicts;
+    private final HoldManager holds;
+    private final MainlineChecker checker;
+
+    LandingManager(QueueState state, BuildManager builds, VerdictManager verdicts, MainlineChecker checker) {
+        this.state = state;
+        this.mainline = state.mainline;
+        this.builds = builds;
+        this.verdicts = verdicts;
+        this.holds = verdicts.getHolds();
+        this.checker = checker;
+    }
+
+    void applyCommand(MainlineCommand command) throws CommandRejectedException {
+        if (command instanceof MainlineCommand.UpdateMainline update) {
+            updateMainline(update.update());
+        } else if (command instanceof MainlineCommand.BeginLanding begin) {
+            beginLanding(begin.intent());
+        } else if (command instanceof MainlineCommand.CompleteLanding complete) {
+            LandingIntent intent = closeIntent(complete.intentId());
+            mainline.commit = intent.getTipCommit();
+            intent.members().forEach(this::landChange);
+        } else if (command instanceof MainlineCommand.AbandonLanding abandon) {
+            closeIntent(abandon.intentId());
+            state.events.add(new MainlineEvent.LandingAbandoned(abandon.intentId(), abandon.reason()));
+        } else if (command instanceof MainlineCommand.RejectChange reject) {
+            rejectChange(reject);
+        } else if (command instanceof MainlineCommand.SetRemoteError error) {
+            mainline.remoteError = error.message();
+        } else if (command instanceof MainlineCommand.RecheckMainline && mainline.check == null) {
+            checker.requestRecheck();
+        }
+    }
+
+    private void beginLanding(LandingIntent intent) throws CommandRejectedException {
+        requireIdleMainline(intent.baseCommit());
+        if (state.landingPause != null || intent.members().isEmpty()) {
+            throw new CommandRejectedException(INVALID_ARGUMENT, "landing is paused, or the intent has no members");
+        }
+        Set<PendingChange> earlierMembers = new HashSet<>();
+        for (ChangeId id : intent.getChanges()) {
+            PendingChange change = state.requirePendingChange(id);
+            if (!VerdictRules.canLandAfter(change, earlierMembers) || !earlierMembers.add(change)) {
+                throw new CommandRejectedException(
+                        INSUFFICIENT_EVIDENCE, "change " + id + " cannot land after the members that precede it");
+            }
+        }
+        mainline.intent = intent;
+        state.events.add(new MainlineEvent.LandingBegun(intent));
+    }
+
+    private LandingIntent closeIntent(String intentId) throws CommandRejectedException {
+        LandingIntent intent = mainline.intent;
+        if (intent == null || !intent.id().equals(intentId)) {
+            throw new CommandRejectedException(STALE_MAINLINE, "intent " + intentId + " is not open");
+        }
+        mainline.intent = null;
+        return intent;
+    }
+
+    private void landChange(LandingIntent.Member member) {
+        PendingChange change = state.findUndecidedChange(member.change());
+        if (change != null) {
+            Build pass = VerdictRules.findEligiblePass(change);
+            if (!mainline.isVerified()) {
+                mainline.modifiedTargets.addAll(change.getSpec().targets());
+            }
+            verdicts.resolveChange(
+                    change,
+                    new Verdict.Landed(
+                            pass == null ? BuildId.UNKNOWN : pass.getId(),
+                            state.getFinalCount(FinalState.LANDED),
+                            member.commit()));
+        }
+    }
+
+    private void rejectChange(MainlineCommand.RejectChange command) throws CommandRejectedException {
+        requireIdleMainline(command.mainlineCommit());
+        PendingChange change = state.requirePendingChange(command.change());
+        if (!change.dependencies.isEmpty()) {
+            throw new CommandRejectedException(INSUFFICIENT_EVIDENCE, "change " + change + " has dependencies");
+        }
+        verdicts.resolveChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));
+    }
+
+    private void updateMainline(MainlineUpdate update) throws CommandRejectedException {
+        String oldCommit = update.oldCommit();
+        requireIdleMainline(oldCommit);
+        mainline.commit = update.commit();
+        state.events.add(new MainlineEvent.MainlineUpdated(update));
+        update.landedChanges().forEach(this::landChange);
+
+        TargetSet affectedTargets = TargetSet.of(update.targets());
+        for (PendingChange change : List.copyOf(state.graph.getChanges())) {
+            if (change.holdReason != null
+                    || !affectedTargets.intersects(change.getSpec().targets())) {
+                continue;
+            }
+            if (update.rewritten()) {
+                holds.holdChange(change, HoldReason.MAINLINE_REWRITTEN);
+            } else if (change.fundedBuildCount > 0) {
+                state.events.add(new MainlineEvent.BuildsInvalidated(change.getId()));
+                builds.invalidateBuilds(change);
+            }
+        }
+        if (update.extendsGraph()) {
+            widenAffectedChanges(affectedTargets);
+        }
+        if (oldCommit != null) {
+            checker.recordDirectPush(update.targets());
+            if (update.rewritten()) {
+                mainline.lastRewrite = new MainlineRewrite(oldCommit, update.commit(), state.timeMs);
+            }
+        }
+        updateRewriteConflicts(update.unmergeableChanges());
+    }
+
+    private void widenAffectedChanges(TargetSet affectedTargets) {
+        Stream.concat(state.graph.getChanges().stream(), mainline.getHeldChanges().stream())
+                .filter(change -> !change.getSpec().affectsAllTargets()
+                        && affectedTargets.intersects(change.getSpec().targets()))
+                .toList()
+                .forEach(holds::widenTargets);
+        holds.releaseChanges(change -> change.holdReason == HoldReason.GRAPH_EXTENDED);
+    }
+
+    private void updateRewriteConflicts(List<ChangeId> unmergeableChanges) {
+        for (ChangeId id : unmergeableChanges) {
+            PendingChange change = state.findUndecidedChange(id);
+            if (change != null && change.holdReason != HoldReason.REWRITE_CONFLICT) {
+                holds.holdChange(change, HoldReason.REWRITE_CONFLICT);
+            }
+        }
+        Set<ChangeId> unmergeableIds = Set.copyOf(unmergeableChanges);
+        holds.releaseChanges(
+                change -> change.holdReason == HoldReason.REWRITE_CONFLICT && !unmergeableIds.contains(change.getId()));
+    }
+
+    private void requireIdleMainline(@Nullable String expectedCommit) throws CommandRejectedException {
+        if (mainline.intent != null) {
+            throw new CommandRejectedException(STALE_MAINLINE, "intent " + mainline.intent.id() + " is open");
+        }
+        if (!Objects.equals(mainline.commit, expectedCommit)) {
+            throw new CommandRejectedException(
+                    STALE_MAINLINE, "the mainline is at " + mainline.commit + ", not at " + expectedCommit);
+        }
+    }
+}

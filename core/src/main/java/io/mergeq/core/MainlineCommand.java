@@ -1,0 +1,28 @@
+package io.mergeq.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the leader reports about the git remote. Each names the state that it expects, so a late one is rejected. */
+public sealed interface MainlineCommand extends Command.RepositoryCommand {
+    /** Records a new tip. After the first one, changes land only through intents. */
+    record UpdateMainline(MainlineUpdate update) implements MainlineCommand {}
+
+    /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
+    record BeginLanding(LandingIntent intent) implements MainlineCommand {}
+
+    /** Lands the members of an intent whose push took effect. */
+    record CompleteLanding(String intentId) implements MainlineCommand {}
+
+    /** Closes an intent whose push can no longer take effect. Its members stay pending. */
+    record AbandonLanding(String intentId, String reason) implements MainlineCommand {}
+
+    /** Fails a change without dependencies that cannot be merged with or pushed onto {@code mainlineCommit}. */
+    record RejectChange(ChangeId change, String mainlineCommit, FailureReason reason, String message)
+            implements MainlineCommand {}
+
+    /** Records why the remote cannot be used, or with null that it can. */
+    record SetRemoteError(@Nullable String message) implements MainlineCommand {}
+
+    /** Builds a broken mainline again, in case the cause was outside the repository. */
+    record RecheckMainline() implements MainlineCommand {}
+}

@@ -1,0 +1,114 @@
+package io.mergeq.core;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated knowledge of the git remote. It stays empty in a queue without a repository. */
+final class MainlineState implements MainlineView {
+    final Map<ChangeId, PendingChange> heldChanges = new HashMap<>();
+
+    /** The targets of the direct pushes that no passed check includes. */
+    final TargetSet unverifiedTargets = new TargetSet();
+
+    /** The targets of the direct pushes since the latest check was funded. */
+    final TargetSet pushedTargets = new TargetSet();
+
+    /** The targets of the direct pushes and landings since the latest check was funded. */
+    final TargetSet modifiedTargets = new TargetSet();
+
+    /** The check that holds a slot. */
+    @Nullable
+    Build check;
+
+    /** The number of consecutive failed checks. */
+    int failedCheckCount;
+
+    /** The sequence of the first change that was accepted after the oldest unverified push. */
+    long firstCandidateFixSequence;
+
+    @Nullable
+    String commit;
+
+    @Nullable
+    LandingIntent intent;
+
+    @Nullable
+    MainlineBreakage breakage;
+
+    @Nullable
+    MainlineRewrite lastRewrite;
+
+    @Nullable
+    String remoteError;
+
+    @Override
+    public @Nullable String getCommit() {
+        return commit;
+    }
+
+    @Override
+    public @Nullable LandingIntent getIntent() {
+        return intent;
+    }
+
+    @Override
+    public boolean isLanding(ChangeId change) {
+        return intent != null && intent.getChanges().contains(change);
+    }
+
+    @Override
+    public List<PendingChange> getHeldChanges() {
+        return heldChanges.values().stream().sorted(PendingChange.QUEUE_ORDER).toList();
+    }
+
+    @Override
+    public boolean isVerified() {
+        return unverifiedTargets.isEmpty();
+    }
+
+    @Override
+    public @Nullable MainlineBreakage getBreakage() {
+        return breakage;
+    }
+
+    @Override
+    public @Nullable MainlineRewrite getLastRewrite() {
+        return lastRewrite;
+    }
+
+    @Override
+    public @Nullable String getRemoteError() {
+        return remoteError;
+    }
+
+    MainlineSnapshot createSnapshot() {
+        return new MainlineSnapshot(
+                commit,
+                intent,
+                breakage,
+                lastRewrite,
+                remoteError,
+                unverifiedTargets.toList(),
+                check == null ? List.of() : check.getHead().getSpec().targets(),
+                pushedTargets.toList(),
+                modifiedTargets.toList(),
+                failedCheckCount,
+                firstCandidateFixSequence);
+    }
+
+    /** Restores all but {@link #heldChanges} and {@link #check}, which are stored with the other changes and builds. */
+    void restoreSnapshot(MainlineSnapshot snapshot) {
+        commit = snapshot.commit();
+        intent = snapshot.intent();
+        breakage = snapshot.breakage();
+        lastRewrite = snapshot.lastRewrite();
+        remoteError = snapshot.remoteError();
+        unverifiedTargets.addAll(snapshot.unverifiedTargets());
+        pushedTargets.addAll(snapshot.pushedTargets());
+        modifiedTargets.addAll(snapshot.modifiedTargets());
+        failedCheckCount = snapshot.failedCheckCount();
+        firstCandidateFixSequence = snapshot.firstCandidateFixSequence();
+    }
+}

@@ -1,0 +1,67 @@
+package io.mergeq.protocol.storage;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.MainlineCommand;
+import java.util.Optional;
+
+/** Converts mainline commands to and from Protobuf messages. */
+final class MainlineCommandCodec {
+    private MainlineCommandCodec() {}
+
+    static MainlineProto.MainlineCommand encodeCommand(MainlineCommand command) {
+        var message = MainlineProto.MainlineCommand.newBuilder();
+        if (command instanceof MainlineCommand.UpdateMainline update) {
+            message.setUpdateMainline(MainlineCodec.encodeUpdate(update.update()));
+        } else if (command instanceof MainlineCommand.BeginLanding begin) {
+            message.setBeginLanding(MainlineCodec.encodeIntent(begin.intent()));
+        } else if (command instanceof MainlineCommand.CompleteLanding complete) {
+            message.setCompleteLanding(complete.intentId());
+        } else if (command instanceof MainlineCommand.AbandonLanding abandon) {
+            message.getAbandonLandingBuilder().setIntentId(abandon.intentId()).setReason(abandon.reason());
+        } else if (command instanceof MainlineCommand.RejectChange reject) {
+            message.getRejectChangeBuilder()
+                    .setChange(reject.change().value())
+                    .setMainlineCommit(reject.mainlineCommit())
+                    .setReason(EnumCodec.convertEnum(reject.reason(), TypesProto.Verdict.Failed.Reason.class))
+                    .setMessage(reject.message());
+        } else if (command instanceof MainlineCommand.SetRemoteError error) {
+            var remoteError = message.getSetRemoteErrorBuilder();
+            Optional.ofNullable(error.message()).ifPresent(remoteError::setMessage);
+        } else if (command instanceof MainlineCommand.RecheckMainline) {
+            message.setRecheckMainline(MainlineProto.MainlineCommand.RecheckMainline.getDefaultInstance());
+        } else {
+            throw new IllegalArgumentException("unsupported command " + command);
+        }
+        return message.build();
+    }
+
+    static MainlineCommand decodeCommand(MainlineProto.MainlineCommand message) {
+        return switch (message.getTypeCase()) {
+            case UPDATE_MAINLINE ->
+                new MainlineCommand.UpdateMainline(MainlineCodec.decodeUpdate(message.getUpdateMainline()));
+            case BEGIN_LANDING ->
+                new MainlineCommand.BeginLanding(MainlineCodec.decodeIntent(message.getBeginLanding()));
+            case COMPLETE_LANDING -> new MainlineCommand.CompleteLanding(message.getCompleteLanding());
+            case ABANDON_LANDING -> {
+                var abandon = message.getAbandonLanding();
+                yield new MainlineCommand.AbandonLanding(abandon.getIntentId(), abandon.getReason());
+            }
+            case REJECT_CHANGE -> {
+                var reject = message.getRejectChange();
+                yield new MainlineCommand.RejectChange(
+                        new ChangeId(reject.getChange()),
+                        reject.getMainlineCommit(),
+                        EnumCodec.convertEnum(reject.getReason(), FailureReason.class),
+                        reject.getMessage());
+            }
+            case SET_REMOTE_ERROR -> {
+                var error = message.getSetRemoteError();
+                yield new MainlineCommand.SetRemoteError(error.hasMessage() ? error.getMessage() : null);
+            }
+            case RECHECK_MAINLINE -> new MainlineCommand.RecheckMainline();
+            case TYPE_NOT_SET ->
+                throw new StoredFormatException("mainline command has a type that this release does not support");
+        };
+    }
+}
