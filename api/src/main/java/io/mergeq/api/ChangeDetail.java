@@ -1,11 +1,13 @@
 package io.mergeq.api;
 
+import io.mergeq.core.HoldReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change. It never holds the executor's payload.
  *
+ * @param holdReason absent unless the change is held
  * @param sequence the index in acceptance order
  * @param dependencies the unresolved dependencies in queue order
  * @param builds the retained builds in funding order; for a final change, as they were when it became final
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ChangeDetail(
         String id,
         ChangeState state,
+        @Nullable HoldReason holdReason,
         long sequence,
         String author,
         String title,

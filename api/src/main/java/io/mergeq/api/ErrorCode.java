@@ -11,6 +11,8 @@ public enum ErrorCode {
     CONFLICTING_CONTENT(409, 2),
     /** The change has already landed or failed. */
     CHANGE_FINAL(409, 1),
+    /** The change is being pushed to the mainline. */
+    CHANGE_LANDING(409, 1),
     /** The events after the cursor are no longer retained. */
     CURSOR_EXPIRED(410, 1),
     REQUEST_TOO_LARGE(413, 2),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param budget the requested bound on running plus cancelling builds
  * @param workerSlotCount the slots of all open worker sessions
  * @param landingPause absent unless landing is paused
+ * @param mainline absent without a repository
  * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
  */
 public record QueueSummary(
@@ -24,4 +25,5 @@ public record QueueSummary(
         int workerCount,
         long workerSlotCount,
         @Nullable LandingPause landingPause,
+        @Nullable MainlineStatus mainline,
         long eventCursor) {}

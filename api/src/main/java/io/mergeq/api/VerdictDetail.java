@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param build the build that decided the outcome
  * @param mainlineIndex the number of changes that landed before this one
+ * @param commit the change's commit on the mainline
  * @param actor the principal that cancelled the change
  */
 public record VerdictDetail(
         String message,
         @Nullable String build,
         @Nullable Long mainlineIndex,
+        @Nullable String commit,
         @Nullable FailureReason reason,
         @Nullable String target,
         @Nullable String conflictsWith,

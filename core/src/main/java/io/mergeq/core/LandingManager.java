@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies landing intents, and the moves of the mainline that others make. At most one intent is open. */
@@ -134,7 +133,7 @@ final class LandingManager {
     }
 
     private void widenAffectedChanges(TargetSet affectedTargets) {
-        Stream.concat(state.graph.getChanges().stream(), mainline.getHeldChanges().stream())
+        state.getPendingAndHeldChanges().stream()
                 .filter(change -> !change.getSpec().affectsAllTargets()
                         && affectedTargets.intersects(change.getSpec().targets()))
                 .toList()

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable copy of the replicated state, without the {@link ChangeHistory}.
  *
- * @param changes the pending changes in queue order, and then the held ones
+ * @param changes the pending and held changes in queue order
  * @param orphanedBuilds the cancelling builds whose heads are final
  */
 public record QueueSnapshot(

@@ -1,6 +1,8 @@
 package io.mergeq.core;
 
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the queue without payloads. It is valid only on the thread that applies commands. */
@@ -31,4 +33,14 @@ public interface QueueView {
     /** Returns the change {@code id} if it is pending or held. */
     @Nullable
     PendingChange findUndecidedChange(ChangeId id);
+
+    /** Returns the pending and the held changes in queue order. */
+    default Collection<PendingChange> getPendingAndHeldChanges() {
+        List<PendingChange> heldChanges = getMainline().getHeldChanges();
+        return heldChanges.isEmpty()
+                ? getPendingChanges()
+                : Stream.concat(heldChanges.stream(), getPendingChanges().stream())
+                        .sorted(PendingChange.QUEUE_ORDER)
+                        .toList();
+    }
 }

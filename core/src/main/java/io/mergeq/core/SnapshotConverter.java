@@ -7,15 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Converts between the mutable state and its snapshot. Dependency edges are recomputed, not stored. */
 final class SnapshotConverter {
     private SnapshotConverter() {}
 
     static QueueSnapshot createSnapshot(QueueState state) {
-        List<QueueSnapshot.Change> changes = Stream.concat(
-                        state.graph.getChanges().stream(), state.mainline.getHeldChanges().stream())
+        List<QueueSnapshot.Change> changes = state.getPendingAndHeldChanges().stream()
                 .map(change -> new QueueSnapshot.Change(
                         Objects.requireNonNull(state.pendingSubmissions.get(change.getId())),
                         change.getSequence(),

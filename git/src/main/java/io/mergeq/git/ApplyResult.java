@@ -1,7 +1,10 @@
 package io.mergeq.git;
 
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.FailureReason;
+import io.mergeq.core.MergeFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,15 @@ public record ApplyResult(
      *
      * @param reason {@link FailureReason#MERGE_CONFLICT} or {@link FailureReason#EMPTY_DIFF}
      */
-    public record Failure(ChangeId change, FailureReason reason, String message) {}
+    public record Failure(ChangeId change, FailureReason reason, String message) {
+        public BuildReport toBuildReport() {
+            return new BuildReport(
+                    BuildResult.FAILED,
+                    List.of(),
+                    "change " + change + ": " + message,
+                    new MergeFailure(change, reason));
+        }
+    }
 
     public ApplyResult {
         commits = List.copyOf(commits);

@@ -84,7 +84,7 @@ final class ResponsePrinter {
                 boolean isFinal = change.state().isFinal();
                 table.addRow(
                         change.id(),
-                        formatEnum(change.state()),
+                        change.holdReason() == null ? formatEnum(change.state()) : "held",
                         formatInterval(change.acceptedAtMs(), change.resolvedAtMs()),
                         isFinal ? null : change.dependencyCount(),
                         isFinal ? null : change.runningBuildCount(),
@@ -112,6 +112,9 @@ final class ResponsePrinter {
             LandingPause pause = queue.landingPause();
             if (pause != null) {
                 fields.addRow("Landing", "paused by " + pause.actor() + ": " + pause.reason());
+            }
+            if (queue.mainline() != null) {
+                MainlineText.addRows(fields, queue.mainline());
             }
             fields.print(writer);
         });
@@ -147,7 +150,10 @@ final class ResponsePrinter {
         String duration = formatInterval(change.acceptedAtMs(), change.resolvedAtMs());
         VerdictDetail verdict = change.verdict();
         if (verdict == null) {
-            return formatEnum(change.state()) + " for " + duration;
+            return formatEnum(change.state()) + " for " + duration
+                    + (change.holdReason() == null
+                            ? ""
+                            : ", held because " + MainlineText.describeHold(change.holdReason()));
         }
         String conflict = verdict.conflictsWith() == null ? "" : " (conflicts with " + verdict.conflictsWith() + ")";
         return formatEnum(change.state()) + " after " + duration + ": " + verdict.message() + conflict;

@@ -71,7 +71,7 @@ final class ChangeListRoutes {
             return List.of();
         }
         long firstSequence = Objects.requireNonNullElse(cursor.position(), 0L);
-        return queue.getPendingChanges().stream()
+        return queue.getPendingAndHeldChanges().stream()
                 .filter(change -> change.getSequence() >= firstSequence)
                 .filter(change -> filter.author() == null
                         || filter.author().equals(change.getSpec().author()))

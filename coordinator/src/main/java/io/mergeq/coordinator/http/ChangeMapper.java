@@ -26,6 +26,7 @@ final class ChangeMapper {
         return new ChangeSummary(
                 spec.id().value(),
                 ChangeState.PENDING,
+                change.getHoldReason(),
                 change.getSequence(),
                 spec.author(),
                 spec.title(),
@@ -40,6 +41,7 @@ final class ChangeMapper {
         return new ChangeSummary(
                 change.id().value(),
                 ChangeState.of(change.state()),
+                null,
                 change.sequence(),
                 change.author(),
                 change.title(),
@@ -55,6 +57,7 @@ final class ChangeMapper {
         return new ChangeDetail(
                 spec.id().value(),
                 ChangeState.PENDING,
+                change.getHoldReason(),
                 change.getSequence(),
                 spec.author(),
                 spec.title(),
@@ -77,6 +80,7 @@ final class ChangeMapper {
         return new ChangeDetail(
                 spec.id().value(),
                 ChangeState.of(outcome.verdict().state()),
+                null,
                 outcome.sequence(),
                 spec.author(),
                 spec.title(),
@@ -110,9 +114,11 @@ final class ChangeMapper {
     private static VerdictDetail toVerdictDetail(Verdict verdict) {
         if (verdict instanceof Verdict.Landed landed) {
             return new VerdictDetail(
-                    "build " + landed.build() + " passed",
+                    "build " + landed.build() + " passed"
+                            + (landed.commit() == null ? "" : ", commit " + landed.commit()),
                     landed.build().toString(),
                     landed.mainlineIndex(),
+                    landed.commit(),
                     null,
                     null,
                     null,
@@ -122,13 +128,14 @@ final class ChangeMapper {
                     failed.message(),
                     formatId(failed.build()),
                     null,
+                    null,
                     failed.reason(),
                     failed.target(),
                     formatId(failed.conflictsWith()),
                     null);
         }
         String actor = ((Verdict.Cancelled) verdict).actor();
-        return new VerdictDetail("requested by " + actor, null, null, null, null, null, actor);
+        return new VerdictDetail("requested by " + actor, null, null, null, null, null, null, actor);
     }
 
     private static @Nullable String formatId(@Nullable Object id) {

@@ -43,7 +43,7 @@ final class ChangeRoutes {
     private ChangeDetail readChange(ChangeId id) {
         // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
         return service.readState((queue, planner) ->
-                        Optional.ofNullable(queue.findPendingChange(id)).map(ChangeMapper::toDetail))
+                        Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))
                 .join()
                 .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
                         .map(change -> ChangeMapper.toDetail(change.outcome())))

@@ -23,6 +23,7 @@ final class Commands {
             case CONFLICTING_CONTENT -> ErrorCode.CONFLICTING_CONTENT;
             case UNKNOWN_CHANGE, UNKNOWN_BUILD, UNKNOWN_WORKER -> ErrorCode.NOT_FOUND;
             case CHANGE_FINAL -> ErrorCode.CHANGE_FINAL;
+            case CHANGE_LANDING -> ErrorCode.CHANGE_LANDING;
             case PERMISSION_DENIED -> ErrorCode.PERMISSION_DENIED;
             default -> ErrorCode.INVALID_REQUEST;
         };

@@ -37,10 +37,11 @@ final class PendingChangeLimit {
         }
         long excessCount = service.readState((queue, planner) -> {
                     int freeCount = Math.max(
-                            0, maxPendingCount - queue.getPendingChanges().size());
+                            0,
+                            maxPendingCount - queue.getPendingAndHeldChanges().size());
                     renewGrant((freeCount - ids.size()) / SHARE_DIVISOR);
                     return ids.stream()
-                                    .filter(id -> queue.findPendingChange(id) == null)
+                                    .filter(id -> queue.findUndecidedChange(id) == null)
                                     .count()
                             - freeCount;
                 })

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.BuildState;
@@ -40,7 +41,7 @@ final class QueueRoutes {
                 .count();
         return new QueueSummary(
                 queue.getTimeMs(),
-                queue.getPendingChanges().size(),
+                queue.getPendingAndHeldChanges().size(),
                 queue.getFinalCount(FinalState.LANDED),
                 queue.getFinalCount(FinalState.FAILED),
                 queue.getFinalCount(FinalState.CANCELLED),
@@ -50,6 +51,7 @@ final class QueueRoutes {
                 sessions.size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
                 queue.getLandingPause(),
+                MainlineStatus.of(queue.getMainline()),
                 service.getHistory().getLastEventSequence());
     }
 

@@ -4,10 +4,14 @@ import static io.mergeq.simulator.check.ViolationException.require;
 
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildResult;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks that each failed change has evidence against it, and no matching pass. */
 final class FailureCheck implements PromiseCheck {
+    /** The failures that git reports at submission, or once the dependencies are final. */
+    private static final Set<String> GIT_REASONS = Set.of("merge_conflict", "empty_diff", "push_rejected");
+
     @Override
     public Promise getPromise() {
         return new Promise("failures", "A change fails only on its own matching build or with its stack parent");
@@ -16,6 +20,14 @@ final class FailureCheck implements PromiseCheck {
     @Override
     public void onChangeFailed(LoggedChange change, String reason) {
         if (change.parent != null && change.parent.isFinalWithoutLanding()) {
+            return;
+        }
+        if (GIT_REASONS.contains(reason)) {
+            require(
+                    change.fundedBuildCount == 0 || change.pendingDependencies.isEmpty(),
+                    "change %s fails with %s before its dependencies are final",
+                    change,
+                    reason);
             return;
         }
         if (reason.equals("builds_lost")) {

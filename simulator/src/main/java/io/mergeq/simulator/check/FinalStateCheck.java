@@ -27,6 +27,9 @@ final class FinalStateCheck implements PromiseCheck {
             return;
         }
         requireAccepted(event.findChangeId());
+        if (event instanceof LogEvent.ChangeReleased released) {
+            require(state.heldChangeIds.contains(released.change()), "change %s is not held", released.change());
+        }
         if (event instanceof LogEvent.BuildFunded funded) {
             funded.assumesLanded().forEach(this::requireAccepted);
             funded.assumesNotLanded().forEach(this::requireAccepted);
@@ -40,6 +43,7 @@ final class FinalStateCheck implements PromiseCheck {
 
     @Override
     public void onLogEnd() {
+        require(state.heldChangeIds.isEmpty(), "the changes %s are still held", state.heldChangeIds);
         require(
                 state.pendingChanges.isEmpty(),
                 "%d changes are not final, including %s",

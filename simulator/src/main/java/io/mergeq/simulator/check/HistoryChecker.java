@@ -98,6 +98,14 @@ public final class HistoryChecker {
                     (check, change) -> check.onChangeFailed(change, failed.reason()));
         } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
             resolveChange(cancelled.change(), FinalState.CANCELLED, (check, change) -> {});
+        } else if (event instanceof LogEvent.ChangeHeld held && state.heldChangeIds.add(held.change())) {
+            resolveChange(held.change(), FinalState.CANCELLED, (check, change) -> {});
+        } else if (event instanceof LogEvent.ChangeReleased released) {
+            state.releaseChange(released.change(), released.targets());
+        } else if (event instanceof LogEvent.BuildsInvalidated invalidated) {
+            state.invalidateBuilds(state.getChange(invalidated.change()));
+        } else if (event instanceof LogEvent.MainlineUpdated updated) {
+            state.invalidateAffectedBuilds(updated.targets());
         }
     }
 

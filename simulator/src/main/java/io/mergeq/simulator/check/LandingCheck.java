@@ -12,6 +12,7 @@ import java.util.Set;
 
 /** P2: each path covers exactly the pending dependencies, and the path of a landing build came true. */
 final class LandingCheck implements PromiseCheck {
+    private final IntentCheck intents = new IntentCheck();
     private long nextMainlineIndex;
 
     @Override
@@ -21,6 +22,7 @@ final class LandingCheck implements PromiseCheck {
 
     @Override
     public void onEvent(LogEvent event) {
+        intents.onEvent(event);
         if (event instanceof LogEvent.ChangeLanded landed && landed.mainlineIndex() != null) {
             // A replay's log omits the changes of other clients, so indexes may have gaps.
             require(
@@ -58,6 +60,9 @@ final class LandingCheck implements PromiseCheck {
 
     @Override
     public void onChangeLanded(LoggedChange change, String buildId) {
+        if (intents.isFoundOnMainline(change.id)) {
+            return;
+        }
         Optional<LoggedBuild> pass = change.finishedBuilds.stream()
                 .filter(build -> build.id.equals(buildId) && build.result == BuildResult.PASSED)
                 .findAny();

@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** Rejects events that the other checks could not interpret. */
 final class LogFormatCheck implements PromiseCheck {
-    private static final Set<String> KINDS = Set.of("speculative", "hedge", "probe");
+    private static final Set<String> KINDS = Set.of("speculative", "hedge", "probe", "mainline_check");
     private static final Set<String> RESULTS = Set.of("passed", "failed", "cancelled", "lost");
 
     private final LogState state;

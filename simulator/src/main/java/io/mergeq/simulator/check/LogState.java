@@ -1,6 +1,7 @@
 package io.mergeq.simulator.check;
 
 import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.FinalState;
 import java.util.HashMap;
@@ -16,9 +17,18 @@ final class LogState {
     final Map<String, LoggedChange> changes = new HashMap<>();
     final Set<LoggedChange> pendingChanges = new LinkedHashSet<>();
     final Map<String, LoggedBuild> chargedBuilds = new LinkedHashMap<>();
+
+    /** A held change counts as cancelled, and its release adds a new change with the same id. */
+    final Set<String> heldChangeIds = new LinkedHashSet<>();
+
     double nowS;
 
     private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
+
+    LogState() {
+        String mainline = ChangeId.MAINLINE.value();
+        changes.put(mainline, new LoggedChange(mainline, List.of(), null));
+    }
 
     /** Returns a change that is known to be accepted. */
     LoggedChange getChange(String id) {
@@ -60,6 +70,24 @@ final class LogState {
         change.finishedBuilds.clear();
     }
 
+    void releaseChange(String id, List<String> targets) {
+        LoggedChange parent = getChange(id).parent;
+        heldChangeIds.remove(id);
+        addChange(new LoggedChange(id, targets, parent == null ? null : getChange(parent.id)));
+    }
+
+    /** Discards the finished builds of {@code change}, and the results of those that hold a slot. */
+    void invalidateBuilds(LoggedChange change) {
+        change.finishedBuilds.clear();
+        change.invalidatedBuildCount = change.fundedBuildCount;
+    }
+
+    void invalidateAffectedBuilds(List<String> targets) {
+        pendingChanges.stream()
+                .filter(change -> targets.stream().anyMatch(change::affectsTarget))
+                .forEach(this::invalidateBuilds);
+    }
+
     void addBuild(LoggedBuild build) {
         chargedBuilds.put(build.id, build);
         build.head.runningBuilds.add(build);
@@ -77,7 +105,9 @@ final class LogState {
         build.failedTargets = failedTargets;
         chargedBuilds.remove(build.id);
         build.head.runningBuilds.remove(build);
-        if (build.head.isPending() && result != BuildResult.CANCELLED) {
+        if (build.head.isPending()
+                && result != BuildResult.CANCELLED
+                && build.ordinal >= build.head.invalidatedBuildCount) {
             build.head.finishedBuilds.add(build);
         }
     }

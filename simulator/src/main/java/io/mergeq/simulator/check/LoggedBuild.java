@@ -14,6 +14,7 @@ final class LoggedBuild {
     final LoggedChange head;
     final BuildKind kind;
     final double fundedAtS;
+    final int ordinal;
 
     /** The changes that the build assumes to land. */
     final Set<LoggedChange> included;
@@ -44,6 +45,7 @@ final class LoggedBuild {
         this.head = head;
         this.kind = kind;
         this.fundedAtS = fundedAtS;
+        this.ordinal = head.fundedBuildCount;
         this.included = Set.copyOf(included);
         this.excluded = Set.copyOf(excluded);
     }

@@ -24,6 +24,7 @@ final class LoggedChange {
     final List<LoggedBuild> finishedBuilds = new ArrayList<>();
 
     int fundedBuildCount;
+    int invalidatedBuildCount;
 
     @Nullable
     FinalState finalState;

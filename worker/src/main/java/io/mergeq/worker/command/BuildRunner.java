@@ -71,7 +71,7 @@ final class BuildRunner {
         ApplyResult applied = applier.applyChanges(mainlineCommit, request.changes(), 0);
         ApplyResult.Failure failure = applied.failure();
         if (failure != null) {
-            return createReport(BuildResult.FAILED, "change " + failure.change() + ": " + failure.message());
+            return failure.toBuildReport();
         }
         Workspace workspace = freeWorkspaces.takeFirst();
         try {

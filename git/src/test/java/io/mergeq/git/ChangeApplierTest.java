@@ -1,0 +1,128 @@
+package io.mergeq.git;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangeApplierTest {
+    @TempDir
+    Path directory;
+
+    private TestRemote remote;
+    private Mirror mirror;
+
+    @BeforeEach
+    void createRemote() throws IOException {
+        remote = new TestRemote(directory.resolve("a \"quoted\" #directory"));
+        mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
+    }
+
+    @Test
+    void changeOnOldMainlineRevertsNothing() throws IOException {
+        GitChange change = remote.createBranch("old", Map.of("own", "own"));
+        remote.pushToMainline(Map.of("README", "newer", "added", "added"));
+        assertThat(listChangedPaths(applyChange(change))).containsExactly("own");
+    }
+
+    @Test
+    void stackedChangeHoldsNeitherParentNorMergedMainline() throws IOException {
+        GitChange parent = remote.createBranch("parent", Map.of("shared", "parent", "parent", "parent"));
+        String mergedMainline = remote.pushToMainline(Map.of("reverted", "wrong"));
+        remote.createBranch("child", "parent", Map.of("shared", "child"));
+        remote.getCloneGit().runCommand("merge", "--no-edit", mergedMainline);
+        String child = remote.commitAndPush("child", "Follow-up");
+        remote.pushToMainline(Map.of("shared", "parent", "parent", "edited later", "reverted", "right"));
+
+        String commit = applyChange(new GitChange("child", child, List.of(mergedMainline, parent.commit())));
+        assertThat(listChangedPaths(commit)).containsExactly("shared");
+        assertThat(formatCommit(commit, "%B")).isEqualTo("Change child\n\nFollow-up\n\nMergeq-Change-Id: c1");
+    }
+
+    @Test
+    void keepsAuthorMessageAndTrailers() throws IOException {
+        String message = "--force \"梧桐\" $(true) 'x'\n\n# Heading\n---\n\nSigned-off-by: Ada <ada@example.com>";
+        String base = remote.checkOutRevision("main");
+        remote.writeFiles(Map.of("file", "content"));
+        GitChange change = new GitChange("--梧桐 'branch'", remote.commitAndPush("branch", message), List.of(base));
+        String commit = applyChange(change);
+
+        assertThat(GitChange.fromPayload(change.toPayload())).isEqualTo(change);
+        assertThat(formatCommit(commit, "%B")).isEqualTo(message + "\nMergeq-Change-Id: c1");
+        assertThat(formatCommit(commit, "%an <%ae> %aI"))
+                .isEqualTo(TestRemote.AUTHOR + " " + formatCommit(change.commit(), "%aI"));
+    }
+
+    @Test
+    void keepsBinariesSymlinksModesAndUnusualPaths() throws IOException {
+        Git clone = remote.getCloneGit();
+        String base = remote.checkOutRevision("main");
+        String binary =
+                clone.runWithInput("\0\1\r\n", "hash-object", "-w", "--stdin").getFirstLine();
+        String text = remote.resolveRevision("main:README");
+        clone.runWithInput(
+                String.join(
+                        "\0",
+                        "100644 " + binary + "\t-rf \"梧桐\"\n.bin",
+                        "120000 " + text + "\tlink",
+                        "100755 " + text + "\tREADME",
+                        ""),
+                "update-index",
+                "-z",
+                "--index-info");
+        clone.runCommand("commit", "--message=Unusual entries");
+        clone.runCommand("push", remote.getUrl(), "HEAD:refs/heads/branch");
+
+        String commit = applyChange(new GitChange("branch", remote.resolveRevision("branch"), List.of(base)));
+        assertThat(formatCommit(commit, "%T")).isEqualTo(remote.resolveRevision("branch^{tree}"));
+        assertThat(listChangedPaths(commit)).containsExactly("-rf \"梧桐\"\n.bin", "README", "link");
+    }
+
+    @Test
+    void followsRenameOnMainline() throws IOException {
+        GitChange change = remote.createBranch("edit", Map.of("README", "edited"));
+        remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("mv", "README", "read me");
+        remote.commitAndPush("main", "Rename");
+        assertThat(listChangedPaths(applyChange(change))).containsExactly("read me");
+    }
+
+    @Test
+    void everyMirrorCreatesSameCommit() throws IOException {
+        GitChange change = remote.createBranch("branch", Map.of("file", "content"));
+        String expectedCommit = applyChange(change);
+        mirror = Mirror.open(directory.resolve("second"), remote.getUrl());
+        assertThat(applyChange(change)).isEqualTo(expectedCommit);
+    }
+
+    private String applyChange(GitChange change) throws IOException {
+        ApplyResult result = new ChangeApplier(mirror)
+                .applyChanges(
+                        remote.resolveRevision("main"),
+                        List.of(new BuildRequest.TreeChange(new ChangeId("c1"), change.toPayload())),
+                        0);
+        assertThat(result.failure()).isNull();
+        return result.tip();
+    }
+
+    private List<String> listChangedPaths(String commit) throws IOException {
+        return mirror.getGit()
+                .runCommand("diff", "-z", "--name-only", commit + "~1", commit)
+                .splitFields();
+    }
+
+    private String formatCommit(String commit, String format) throws IOException {
+        return mirror.getGit()
+                .runCommand("log", "-1", "--format=" + format, commit)
+                .output()
+                .strip();
+    }
+}
