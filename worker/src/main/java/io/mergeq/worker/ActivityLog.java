@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
 import io.mergeq.core.SessionId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,10 +55,13 @@ final class ActivityLog implements ActivityRecorder, Closeable {
 
     @Override
     public void recordBuildStop(SessionId session, BuildId build, BuildReport report) {
+        // Only a cancellation that the worker itself decides has a message. The queue records it as lost.
+        boolean cancelledByWorker =
+                report.result() == BuildResult.CANCELLED && !report.message().isEmpty();
         ObjectNode record = createRecord("build_stopped")
                 .put("session", session.value())
                 .put("build", build.toString())
-                .put("result", formatEnum(report.result()));
+                .put("result", formatEnum(cancelledByWorker ? BuildResult.LOST : report.result()));
         report.failedTargets().forEach(record.putArray("failed_targets")::add);
         writeRecord(record);
     }

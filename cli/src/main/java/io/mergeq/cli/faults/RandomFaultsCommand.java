@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(name = "random", description = "Inject a seeded schedule of faults into the leader, followers and workers.")
 final class RandomFaultsCommand extends ScenarioCommand {
     /** Keeps the suspicion timeout at or above its minimum of 1 s. */
-    private static final int MAX_TIMING_DIVISOR = 10;
+    static final int MAX_TIMING_DIVISOR = 10;
     /** Frequent snapshots make a node that was away need one. */
     private static final Duration SNAPSHOT_INTERVAL = Duration.ofSeconds(15);
 
@@ -50,6 +50,10 @@ final class RandomFaultsCommand extends ScenarioCommand {
     @Override
     Timings getTimings() {
         OptionChecks.checkRange("--timing-divisor", timingDivisor, 1, MAX_TIMING_DIVISOR);
+        return createTimings(timingDivisor);
+    }
+
+    static Timings createTimings(int timingDivisor) {
         Timings defaults = Timings.DEFAULT;
         return new Timings(
                 defaults.electionTimeout(),
@@ -68,12 +72,16 @@ final class RandomFaultsCommand extends ScenarioCommand {
 
     @Override
     List<CheckResult> checkGoals(RunRecords records) {
+        return List.of(checkRecovery(records));
+    }
+
+    static CheckResult checkRecovery(RunRecords records) {
         long kindCount =
                 records.faults().stream().map(FaultRecord::fault).distinct().count();
-        return List.of(createGoalResult(
+        return createGoalResult(
                 "recovery",
                 kindCount > 0,
                 "every node recovered from %d faults of %d kinds"
-                        .formatted(records.faults().size(), kindCount)));
+                        .formatted(records.faults().size(), kindCount));
     }
 }

@@ -1,12 +1,6 @@
 package io.mergeq.cli.faults;
 
-import io.mergeq.cli.Converters;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.cli.client.OptionChecks;
-import io.mergeq.cli.cluster.ClusterDirectory;
-import io.mergeq.cli.cluster.LocalCluster;
-import io.mergeq.cli.cluster.LocalNode;
-import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.replay.ReplayResult;
 import io.mergeq.cli.verify.CheckResult;
 import io.mergeq.cli.verify.EventIndex;
@@ -15,43 +9,22 @@ import io.mergeq.cli.verify.RecordFiles;
 import io.mergeq.cli.verify.RunRecords;
 import io.mergeq.cli.verify.Verification;
 import io.mergeq.cli.verify.VerifiedReplay;
-import io.mergeq.config.ClusterDefinition;
-import io.mergeq.config.HostPort;
-import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.Timings;
 import io.mergeq.simulator.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Starts a cluster, runs peak load while a subclass injects faults, and verifies the records. */
 abstract class ScenarioCommand implements Callable<Integer> {
-    private static final int COORDINATOR_COUNT = 3;
-    private static final int WORKER_COUNT = 4;
     /** The workload time after which peak load fills the budget. */
     private static final Duration WARM_UP = Duration.ofMinutes(20);
 
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            description =
-                    "A new directory that keeps the cluster's files and the records. Default: a temporary one, which is kept only after a failure.")
-    private @Nullable Path dataDirectory;
-
-    @Option(
-            names = "--base-port",
-            paramLabel = "PORT",
-            converter = Converters.PositiveInt.class,
-            description = "The first of 24 consecutive loopback ports. Default: free ports.")
-    private Optional<Integer> basePort = Optional.empty();
+    @Mixin
+    private FaultClusterOptions clusterOptions = new FaultClusterOptions();
 
     @Mixin
     RecordedLoad load = new RecordedLoad();
@@ -83,16 +56,15 @@ abstract class ScenarioCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Timings timings = getTimings();
         Workload workload = load.generateWorkload(getLoadDuration());
-        Path root = dataDirectory == null
-                ? Files.createTempDirectory("mergeq-faults-")
-                : LoadCommand.createEmptyDirectory(dataDirectory);
+        Path root = clusterOptions.createDirectory();
         output.getErrorWriter()
                 .printf(
                         "Running %d changes of peak load for %d s with seed %d. Records: %s%n",
                         workload.changes().size(), getLoadDuration().toSeconds(), load.seed, root)
                 .flush();
         ReplayResult replay;
-        try (FaultCluster cluster = startCluster(new ClusterDirectory(root), getBudget(workload), timings)) {
+        try (FaultCluster cluster =
+                clusterOptions.startCluster(root, getBudget(workload), timings, definition -> definition)) {
             FaultInjector injector = new FaultInjector(cluster, new FaultLog(root, output.getErrorWriter()));
             replay = load.runLoad(
                     cluster.getClientConfig(),
@@ -107,14 +79,12 @@ abstract class ScenarioCommand implements Callable<Integer> {
         Verification verification = Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS)
                 .withChecks(checkGoals(records));
         int exitStatus = VerifiedReplay.reportResult(replay, verification, output);
-        if (dataDirectory == null) {
-            DiskFaults.deleteDirectory(root);
-        }
+        clusterOptions.deleteIfTemporary(root);
         return exitStatus;
     }
 
     static CheckResult createGoalResult(String name, boolean isMet, String detail) {
-        return new CheckResult(name, "faults", isMet ? CheckResult.Status.HOLDS : CheckResult.Status.VIOLATED, detail);
+        return CheckResult.of(name, "faults", isMet, detail);
     }
 
     static boolean isCancelledOnSuspicion(EventIndex.BuildEvents build) {
@@ -130,26 +100,5 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 lostCount == 0,
                 "%d of %d builds were lost or cancelled with their session"
                         .formatted(lostCount, records.log().getBuilds().size()));
-    }
-
-    private FaultCluster startCluster(ClusterDirectory directory, int budget, Timings timings) throws IOException {
-        int nodePortCount = COORDINATOR_COUNT * ClusterDefinition.PORTS_PER_COORDINATOR;
-        int portCount = nodePortCount + FaultCluster.countProxyPorts(COORDINATOR_COUNT, WORKER_COUNT);
-        int firstPort = basePort.orElseGet(() -> LoopbackPorts.findFreeRange(portCount));
-        OptionChecks.checkRange("--base-port", firstPort, 1, HostPort.MAX_PORT + 1 - portCount);
-        directory.writeLocalCluster(
-                ClusterDefinition.create(
-                        Collections.nCopies(COORDINATOR_COUNT, HostPort.LOOPBACK_HOST),
-                        firstPort,
-                        budget,
-                        Optional.empty()),
-                WORKER_COUNT);
-        for (LocalNode node : LocalCluster.load(directory).listNodes(NodeRole.COORDINATOR)) {
-            node.coordinator()
-                    .orElseThrow()
-                    .withTimings(timings)
-                    .save(NodeRole.COORDINATOR.getConfigFile(node.directory()));
-        }
-        return FaultCluster.start(directory, firstPort + nodePortCount);
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.cli.verify;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.mergeq.api.ApiJson;
+import java.util.List;
 
 /**
  * What one kind of record shows about one promise.
@@ -21,5 +22,16 @@ public record CheckResult(String promise, String source, Status status, String d
         public String toString() {
             return ApiJson.formatEnum(this);
         }
+    }
+
+    public static CheckResult of(String promise, String source, boolean holds, String detail) {
+        return new CheckResult(promise, source, holds ? Status.HOLDS : Status.VIOLATED, detail);
+    }
+
+    /** Returns a result that states {@code claim}, or else the first of {@code violations}. */
+    public static CheckResult ofViolations(String promise, String source, String claim, List<String> violations) {
+        return violations.isEmpty()
+                ? of(promise, source, true, claim)
+                : of(promise, source, false, violations.get(0) + " (1 of " + violations.size() + " violations)");
     }
 }

@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import io.mergeq.git.Git;
+import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +46,7 @@ final class Checkout {
             deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit);
-            git.runCommand("read-tree", "--reset", "-u", commit);
+            checkOutCommit(commit);
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit);
@@ -76,12 +77,16 @@ final class Checkout {
             deletePaths(directory.resolve(".git"));
             untrackSubmodules();
             git.runCommand("clean", "-ffdxq");
-            git.runCommand("read-tree", "--reset", "-u", commit);
-            return true;
+            // Git only warns about a file that it cannot delete.
+            return !checkOutCommit(commit).errorOutput().contains("unable to");
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
             return false;
         }
+    }
+
+    private GitResult checkOutCommit(String commit) throws IOException {
+        return git.runCommand("checkout", "--quiet", "--force", "--detach", commit);
     }
 
     /** Git does not clean the directory of a submodule that is in the index. */

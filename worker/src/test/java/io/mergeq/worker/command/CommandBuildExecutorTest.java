@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -111,6 +112,34 @@ class CommandBuildExecutorTest {
     }
 
     @Test
+    void treeThatCannotBeCheckedOutFailsAndLeavesTheCheckoutUsable() throws IOException {
+        Git git = remote.getRemoteGit();
+        String blob = git.runWithInput("text", "hash-object", "-w", "--stdin").getFirstLine();
+        try (ExecutorFixture fixture = createFixture("true")) {
+            for (String name : List.of(".git", "x".repeat(300))) {
+                assertThat(fixture.startBuild(mainline).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+                BuildReport report = fixture.startBuild(writeCommit("100644 blob " + blob + "\t" + name))
+                        .awaitReport();
+
+                assertThat(report.result()).as(report.message()).isEqualTo(BuildResult.FAILED);
+                assertThat(report.message()).startsWith("cannot check out the tree");
+            }
+        }
+    }
+
+    @Test
+    void submoduleDirectoryIsEmptyInEveryBuild() throws IOException {
+        String blob = remote.getRemoteGit()
+                .runWithInput("", "hash-object", "-w", "--stdin")
+                .getFirstLine();
+        String commit = writeCommit("100644 blob " + blob + "\t.gitmodules\n160000 commit " + mainline + "\tmodule");
+        try (ExecutorFixture fixture = createFixture("mkdir module/output")) {
+            assertThat(fixture.startBuild(commit).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+            assertThat(fixture.startBuild(commit).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+        }
+    }
+
+    @Test
     void commandGetsOnlyListedVariablesAndNoRepositoryUrl() throws IOException {
         try (ExecutorFixture fixture = createFixture("env; git remote -v; grep -r remote.git .")) {
             String log = fixture.getLog(fixture.startBuild(mainline));
@@ -150,6 +179,14 @@ class CommandBuildExecutorTest {
             assertThat(report.result()).isEqualTo(BuildResult.CANCELLED);
             assertThat(report.message()).startsWith("cannot fetch from the repository");
         }
+    }
+
+    private String writeCommit(String treeEntries) throws IOException {
+        Git git = remote.getRemoteGit();
+        String tree = git.runWithInput(treeEntries + "\n", "mktree").getFirstLine();
+        String text = "tree " + tree + "\nauthor A <a@example.com> 0 +0000\ncommitter A <a@example.com> 0 +0000\n\n";
+        return git.runWithInput(text, "hash-object", "-w", "-t", "commit", "--stdin")
+                .getFirstLine();
     }
 
     private ExecutorFixture createFixture(String command) throws IOException {
