@@ -25,7 +25,7 @@ final class Session {
     private final ActivityRecorder recorder;
     private final Consumer<WorkerMessage> sender;
     private final Runnable onEnded;
-    private final Lease lease = new Lease();
+    private final Lease lease;
     private final SessionBuilds builds;
     private EventLoop.Timer leaseTimer = () -> {};
     private boolean ending;
@@ -38,6 +38,7 @@ final class Session {
         this.recorder = environment.recorder();
         this.sender = sender;
         this.onEnded = onEnded;
+        this.lease = new Lease(loop.getNowMs());
         this.builds = new SessionBuilds(id, environment.executor(), recorder, this::handleReport);
     }
 

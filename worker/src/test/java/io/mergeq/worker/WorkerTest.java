@@ -132,9 +132,18 @@ class WorkerTest {
     }
 
     @Test
-    void buildReleasedBeforeTheFirstGrantIsNotStarted() throws IOException {
+    void sessionThatMayHaveExpiredBeforeItsFirstGrantIsNotUsed() throws IOException {
         fixture.loop.advanceTime(70_000);
-        deliverGrant(70_000);
+        deliverGrant(70_000, BUILD);
+        deliverStart(1);
+
+        assertThat(readActivity("build_started")).isEmpty();
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+    }
+
+    @Test
+    void buildReleasedBeforeTheFirstGrantIsNotStarted() throws IOException {
+        deliverGrant(0);
         deliverStart(1);
 
         assertThat(readActivity("build_started")).isEmpty();
