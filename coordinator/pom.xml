@@ -55,6 +55,12 @@
     </dependency>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-worker</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

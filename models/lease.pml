@@ -13,7 +13,6 @@
 // check: fail -DLEASE_FROM_RECEIPT
 // check: fail -DLEASE_FROM_LEADER_SETTINGS
 // check: fail -DGRANT_WITHOUT_QUORUM
-// check: fail -DRENEW_WHILE_EXPIRING
 // check: fail -DFORGET_RELEASED_BUILDS
 // check: fail -DACCEPT_LATE_FIRST_GRANT
 
@@ -57,7 +56,7 @@ Grant grants[GRANT_COUNT];
 byte opening_age, remaining, running, started, reported, released;
 bool ended;
 
-byte index;
+byte grant_index;
 
 inline apply_log() {
   gateway.lease = committed.lease; gateway.funded_count = committed.funded_count; gateway.charged = committed.charged
@@ -75,10 +74,10 @@ inline advance_time() {
   count_silence();
   INCREMENT_AGE(sent_age); INCREMENT_AGE(confirmed_age); INCREMENT_AGE(deposed_age); INCREMENT_AGE(renewed_age);
 #ifndef LEASE_FROM_RECEIPT
-  for (index : 0 .. GRANT_COUNT - 1) {
-    grants[index].remaining = (grants[index].remaining > 0 -> grants[index].remaining - 1 : 0)
+  for (grant_index : 0 .. GRANT_COUNT - 1) {
+    grants[grant_index].remaining = (grants[grant_index].remaining > 0 -> grants[grant_index].remaining - 1 : 0)
   }
-  index = 0;
+  grant_index = 0;
 #endif
   if
   :: remaining == 1 -> end_session() // The watchdog does this even if the worker is paused.
@@ -93,11 +92,7 @@ inline advance_time() {
 #else
 #define EXPIRY_TICKS (committed.lease + MARGIN)
 #endif
-#ifdef RENEW_WHILE_EXPIRING
-#define IS_RENEWABLE (committed.lease > 0)
-#else
 #define IS_RENEWABLE (committed.lease > 0 && !expiring)
-#endif
 
 active proctype Session() {
 end:

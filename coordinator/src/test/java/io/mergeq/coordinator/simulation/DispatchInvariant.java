@@ -1,0 +1,38 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.BuildId;
+import java.util.List;
+
+/** P6: a build starts once, on the session that was charged for it, duplicates no running build, and leaks no slot. */
+record DispatchInvariant(Observations observed) implements Invariant {
+    @Override
+    public void checkBuildStart(Execution execution) {
+        BuildId id = execution.request.id();
+        verify(!observed.executions.containsKey(id), "P6: %s started twice", execution);
+        verify(observed.chargedBuilds.contains(id), "P6: %s started without a committed slot", execution);
+        verify(
+                observed.fundedBuilds.get(id).session().equals(execution.session),
+                "P6: %s was funded elsewhere",
+                execution);
+        for (Execution other : observed.runningExecutions) {
+            verify(
+                    other.request.kind() != execution.request.kind()
+                            || !other.getTree().equals(execution.getTree())
+                            || observed.cancelTimesMs.containsKey(id)
+                            || observed.cancelTimesMs.containsKey(other.request.id()),
+                    "P6: %s duplicates %s",
+                    execution,
+                    other);
+        }
+    }
+
+    @Override
+    public void checkFinalState(List<QueueStore> replicas) {
+        verify(observed.chargedBuilds.isEmpty(), "P6: the slots of %s leaked", observed.chargedBuilds);
+        replicas.forEach(replica -> verify(
+                replica.getView().getLedger().getChargedBuilds().isEmpty(), "P6: a replica still charges slots"));
+    }
+}

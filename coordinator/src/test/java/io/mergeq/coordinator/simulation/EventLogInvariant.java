@@ -1,0 +1,50 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.coordinator.storage.CursorExpiredException;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import io.mergeq.simulator.check.HistoryChecker;
+import io.mergeq.simulator.check.Violation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The committed events satisfy the {@link HistoryChecker}, are the same on every replica, and are not stamped in the future. */
+final class EventLogInvariant implements Invariant {
+    private final Observations observed;
+    private final HistoryChecker checker = HistoryChecker.forCluster(0.01);
+    private final List<LoggedEvent> events = new ArrayList<>();
+
+    EventLogInvariant(Observations observed) {
+        this.observed = observed;
+    }
+
+    @Override
+    public void checkTransition(Transition transition) {
+        long errorMs = transition.timeMs() - Environment.START_EPOCH_MS - observed.nowMs;
+        verify(errorMs <= 1_000 + observed.nowMs / 20, "the queue's time is %s ms ahead", errorMs);
+        for (QueueEvent event : transition.events()) {
+            events.add(new LoggedEvent(events.size() + 1L, transition.timeMs(), event));
+            checker.checkEntry(LogEntry.fromQueueEvent(transition.timeMs(), event));
+        }
+    }
+
+    @Override
+    public void checkFinalState(List<QueueStore> replicas) {
+        Violation violation = checker.finishCheck().violation();
+        verify(violation == null, "%s", violation);
+        for (QueueStore replica : replicas) {
+            try {
+                verify(
+                        replica.getHistory().readEvents(0, events.size() + 1).equals(events),
+                        "a replica's events differ from the log's");
+            } catch (CursorExpiredException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Verdict;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+
+/** P2: a change lands only if a worker really passed it with exactly the conflicting changes that precede it on the mainline. */
+record LandingInvariant(Observations observed) implements Invariant {
+    @Override
+    public void checkCommittedEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.ChangeResolved resolved
+                && resolved.outcome().verdict() instanceof Verdict.Landed landed) {
+            checkLanding(resolved.outcome().spec(), landed);
+        }
+    }
+
+    private void checkLanding(ChangeSpec change, Verdict.Landed landed) {
+        verify(landed.mainlineIndex() == observed.mainline.size(), "P2: %s is not at the end of the mainline", landed);
+        Execution execution = observed.executions.get(landed.build());
+        verify(
+                execution != null
+                        && execution.result == BuildResult.PASSED
+                        && execution.request.kind() != BuildKind.PROBE
+                        && execution.request.head().id().equals(change.id()),
+                "P2: no worker passed %s as a path of %s",
+                landed.build(),
+                change.id());
+        Set<ChangeId> testedChanges = new HashSet<>(execution.getTree());
+        testedChanges.addAll(observed.mainline.subList(
+                0, (int) observed.fundedBuilds.get(landed.build()).mainlineLength()));
+        observed.acceptedChanges.values().stream()
+                .takeWhile(earlier -> !earlier.id().equals(change.id()))
+                .filter(earlier -> testedChanges.contains(earlier.id())
+                        || !Collections.disjoint(earlier.targets(), change.targets()))
+                .map(ChangeSpec::id)
+                .forEach(id -> verify(
+                        observed.verdicts.containsKey(id)
+                                && testedChanges.contains(id) == observed.mainline.contains(id),
+                        "P2: %s landed from %s, which assumed the wrong outcome of %s",
+                        change.id(),
+                        execution,
+                        id));
+    }
+}

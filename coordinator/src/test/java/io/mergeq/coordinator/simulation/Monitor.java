@@ -1,0 +1,81 @@
+package io.mergeq.coordinator.simulation;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.mergeq.core.Command;
+import io.mergeq.core.InMemoryChangeHistory;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.protocol.storage.LogEntryCodec;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Passes what the log commits, workers run and clients receive to every invariant. */
+final class Monitor {
+    final Observations observed = new Observations();
+    private final List<Invariant> invariants = List.of(
+            new DurabilityInvariant(observed),
+            new LandingInvariant(observed),
+            new BudgetInvariant(observed),
+            new QuorumInvariant(observed),
+            new RefutationInvariant(observed),
+            new DispatchInvariant(observed),
+            new EventLogInvariant(observed));
+    private final Environment environment;
+
+    /** Applies each entry at its commit, and never restarts. */
+    private final QueueStateMachine reference = new QueueStateMachine(new InMemoryChangeHistory());
+
+    private final Hasher logHasher = Hashing.murmur3_128().newHasher();
+
+    Monitor(Environment environment) {
+        this.environment = environment;
+        environment.setAfterEvent(() -> checkInvariants(Invariant::checkState));
+    }
+
+    void checkInvariants(Consumer<Invariant> check) {
+        observed.nowMs = environment.getNowMs();
+        observed.runningExecutions.removeIf(execution -> execution.endAtMs <= observed.nowMs);
+        invariants.forEach(check);
+    }
+
+    void recordCommit(ByteString data) {
+        logHasher.putBytes(data.toByteArray());
+        var entry = LogEntryCodec.decodeEntry(data.toByteArray());
+        for (Command command : entry.commands()) {
+            Transition transition = reference.applyCommand(entry.timeMs(), command);
+            transition.events().forEach(this::recordEvent);
+            checkInvariants(invariant -> invariant.checkTransition(transition));
+        }
+    }
+
+    void recordStart(Execution execution) {
+        environment.recordTrace("started " + execution);
+        checkInvariants(invariant -> invariant.checkBuildStart(execution));
+        observed.executions.put(execution.request.id(), execution);
+        observed.runningExecutions.add(execution);
+    }
+
+    QueueView getCommittedView() {
+        return reference.getView();
+    }
+
+    /** Returns the hash of all committed entries. Call it once, at the end. */
+    long computeLogHash() {
+        return logHasher.hash().asLong();
+    }
+
+    private void recordEvent(QueueEvent event) {
+        environment.recordTrace("committed " + event);
+        checkInvariants(invariant -> invariant.checkCommittedEvent(event));
+        observed.recordEvent(event);
+        if (event instanceof QueueEvent.BuildFunded) {
+            environment.reachStep(DispatchStep.FUNDING_COMMITTED);
+        } else if (event instanceof QueueEvent.BuildFinished) {
+            environment.reachStep(DispatchStep.REPORT_COMMITTED);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildSpec;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+
+/** P5: a refuted build is cancelled in the same transition. Without faults it stops, and a stopped build's slot returns. */
+record RefutationInvariant(Observations observed) implements Invariant {
+    /** Covers an election, a worker's failover and a build's cancel delay. */
+    private static final long TIMEOUT_MS = 15_000;
+
+    @Override
+    public void checkTransition(Transition transition) {
+        for (BuildId id : observed.chargedBuilds) {
+            verify(
+                    observed.cancelTimesMs.containsKey(id) || !isRefuted(observed.fundedBuilds.get(id)),
+                    "P5: refuted %s is not cancelled",
+                    id);
+        }
+    }
+
+    @Override
+    public void checkCommittedEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFinished finished) {
+            Execution execution = observed.executions.get(finished.build().id());
+            // The slot of a lost build may have to wait for the lease to expire.
+            if (execution != null && finished.report().result() != BuildResult.LOST) {
+                verify(
+                        !observed.hasTimedOut(execution.endAtMs, TIMEOUT_MS),
+                        "P5: the slot of %s returned late",
+                        execution);
+                long cancelTimeMs =
+                        observed.cancelTimesMs.getOrDefault(finished.build().id(), observed.nowMs);
+                verify(!observed.hasTimedOut(cancelTimeMs, TIMEOUT_MS), "P5: cancelled %s stopped late", execution);
+            }
+        }
+    }
+
+    private boolean isRefuted(BuildSpec build) {
+        return build.kind() != BuildKind.PROBE
+                && (build.assumesNotLanded().stream().anyMatch(observed.mainline::contains)
+                        || build.assumesLanded().stream()
+                                .anyMatch(id -> observed.verdicts.containsKey(id) && !observed.mainline.contains(id)));
+    }
+}

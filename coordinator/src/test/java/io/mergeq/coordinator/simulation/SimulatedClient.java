@@ -1,0 +1,98 @@
+package io.mergeq.coordinator.simulation;
+
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.Submission;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to random coordinators over the network, and reports the answers to the {@link Monitor}. */
+final class SimulatedClient {
+    private final SimulatedCluster cluster;
+    private final Environment environment;
+    private final SimulatedProcess process;
+    private final Set<ChangeId> acknowledgedChanges = new HashSet<>();
+    private int pendingCommandCount;
+
+    SimulatedClient(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.environment = cluster.environment;
+        this.process = new SimulatedProcess(environment, "client");
+    }
+
+    boolean isIdle() {
+        return pendingCommandCount == 0;
+    }
+
+    void submitChange(ChangeId id, List<String> targets, @Nullable ChangeId parent, SimulationSpec simulation) {
+        ChangeSpec spec = new ChangeSpec(id, "author", "", targets, 10, parent);
+        executeCommand(new Command.SubmitChange(new Submission(spec, simulation.toPayload(), "author", id.value())));
+    }
+
+    /** Repeats {@code command} until a coordinator accepts or rejects it. */
+    void executeCommand(Command command) {
+        pendingCommandCount++;
+        sendCommand(command);
+    }
+
+    void readChange(ChangeId id) {
+        boolean acknowledged = acknowledgedChanges.contains(id);
+        int minLandedCount = cluster.monitor.observed.mainline.size();
+        process.handleCompletion(
+                callService(service -> service.readState((queue, planner) -> new Invariant.Read(
+                        id,
+                        acknowledged,
+                        minLandedCount,
+                        queue.findPendingChange(id) != null,
+                        Optional.ofNullable(service.getHistory().findChange(id))
+                                .map(change -> change.outcome().verdict()),
+                        queue.getFinalCount(FinalState.LANDED)))),
+                read -> cluster.monitor.checkInvariants(invariant -> invariant.checkRead(read)),
+                SimulatedClient::verifyRetryable);
+    }
+
+    private void sendCommand(Command command) {
+        process.handleCompletion(
+                callService(service -> service.executeCommand(command)),
+                rejection -> {
+                    pendingCommandCount--;
+                    if (rejection.isEmpty()) {
+                        recordAcknowledgement(command);
+                    }
+                },
+                error -> {
+                    verifyRetryable(error);
+                    process.scheduleTask(environment.drawDurationMs(100, 5_000), () -> sendCommand(command));
+                });
+    }
+
+    private void recordAcknowledgement(Command command) {
+        cluster.monitor.checkInvariants(invariant -> invariant.checkAcknowledgement(command));
+        if (command instanceof Command.SubmitChange submit) {
+            acknowledgedChanges.add(submit.submission().spec().id());
+            readChange(submit.submission().spec().id());
+        }
+    }
+
+    private <T> CompletableFuture<T> callService(Function<QueueService, CompletableFuture<T>> call) {
+        return environment
+                .drawElement(cluster.getCoordinators())
+                .callController(process, controller -> call.apply(controller.getQueueService()));
+    }
+
+    private static void verifyRetryable(Throwable error) {
+        if (!(error instanceof ServiceUnavailableException)) {
+            throw new IllegalStateException("a request failed with an internal error", error);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.mergeq.coordinator.simulation;
+
+import io.mergeq.coordinator.control.ControlSettings;
+import io.mergeq.planner.Policy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The machines of one simulation. The coordinators disagree on the lease duration. */
+final class SimulatedCluster {
+    private static final List<Long> LEASE_DURATIONS_MS = List.of(12_000L, 30_000L, 60_000L);
+
+    final Environment environment;
+    final Path directory;
+    final Network network;
+    final Monitor monitor;
+    final Consensus consensus;
+    final Map<String, CoordinatorHost> coordinators = new TreeMap<>();
+    final List<WorkerHost> workers = new ArrayList<>();
+
+    /** Starts the coordinators, which write their snapshots in {@code directory}. */
+    SimulatedCluster(Environment environment, Path directory, int coordinatorCount, int budget) {
+        this.environment = environment;
+        this.directory = directory;
+        this.network = new Network(environment);
+        this.monitor = new Monitor(environment);
+        this.consensus = new Consensus(environment, network, monitor::recordCommit);
+        List<String> nodeIds = IntStream.range(0, coordinatorCount)
+                .mapToObj(index -> "coordinator-" + index)
+                .toList();
+        for (String nodeId : nodeIds) {
+            List<String> peerIds =
+                    nodeIds.stream().filter(id -> !id.equals(nodeId)).toList();
+            long leaseMs = environment.drawElement(LEASE_DURATIONS_MS);
+            coordinators.put(
+                    nodeId,
+                    new CoordinatorHost(
+                            this,
+                            new ControlSettings(nodeId, peerIds, budget, Policy.DEFAULT, leaseMs, 5_000, 10_000)));
+        }
+        coordinators.values().forEach(Host::startProcess);
+    }
+
+    WorkerHost addWorker(int slotCount) {
+        WorkerHost worker = new WorkerHost(this, "worker-" + workers.size(), slotCount);
+        workers.add(worker);
+        worker.startProcess();
+        return worker;
+    }
+
+    List<CoordinatorHost> getCoordinators() {
+        return List.copyOf(coordinators.values());
+    }
+
+    List<Host> getHosts() {
+        return Stream.<Host>concat(coordinators.values().stream(), workers.stream())
+                .toList();
+    }
+
+    /** Returns the host of the latest leader, or the first coordinator before any election. */
+    CoordinatorHost getLeader() {
+        return consensus
+                .findLatestTerm()
+                .map(term -> coordinators.get(term.leader().process.hostName))
+                .orElse(getCoordinators().get(0));
+    }
+}

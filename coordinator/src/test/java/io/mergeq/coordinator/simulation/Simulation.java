@@ -1,0 +1,95 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.WorkerSession;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One seeded run: requests and faults, then a healed cluster that must finish every change and return every slot. */
+final class Simulation {
+    private static final long FAULT_PHASE_MS = 240_000;
+    private static final long COMPLETION_TIMEOUT_MS = 3_600_000;
+
+    /** The summary of a run. Equal seeds give equal results. */
+    record Result(long logHash, long eventCount, int landedCount, int buildCount, Set<Enum<?>> coverage) {}
+
+    private final Environment environment;
+    private final SimulatedCluster cluster;
+    private final SimulatedClient client;
+
+    private Simulation(Environment environment, Path directory) {
+        this.environment = environment;
+        this.cluster = new SimulatedCluster(
+                environment,
+                directory,
+                environment.drawElement(List.of(1, 3, 3, 3, 5)),
+                environment.random.nextInt(1, RandomWorkload.MAX_BUDGET));
+        this.client = new SimulatedClient(cluster);
+    }
+
+    /** Runs {@code seed}, and throws an {@link AssertionError} that names it if an invariant is violated. */
+    static Result runSeed(long seed, Consumer<String> traceConsumer) {
+        Environment environment = new Environment(seed, traceConsumer);
+        try {
+            Path directory = Files.createTempDirectory("mergeq-simulation");
+            try {
+                return new Simulation(environment, directory).runPhases();
+            } finally {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new AssertionError(
+                    "seed %d failed at %d ms: %s (reproduce: tools/simulate-faults --seed %d)"
+                            .formatted(seed, environment.getNowMs(), e.getMessage(), seed),
+                    e);
+        }
+    }
+
+    private Result runPhases() {
+        environment.random.ints(environment.random.nextInt(2, 5), 1, 7).forEach(cluster::addWorker);
+        RandomWorkload workload = new RandomWorkload(cluster, client);
+        FaultInjector faults = new FaultInjector(cluster);
+        workload.scheduleRequests(FAULT_PHASE_MS);
+        faults.scheduleFaults(FAULT_PHASE_MS);
+        environment.advanceTime(FAULT_PHASE_MS);
+        while (!isFinished() && environment.getNowMs() < COMPLETION_TIMEOUT_MS) {
+            workload.resetControls();
+            environment.advanceTime(5_000);
+        }
+        List<QueueStore> replicas =
+                cluster.getCoordinators().stream().map(host -> host.store).toList();
+        Monitor monitor = cluster.monitor;
+        monitor.checkInvariants(invariant -> invariant.checkFinalState(replicas));
+        verify(
+                isFinished(),
+                "requests or sessions remain: %s",
+                monitor.getCommittedView().getLedger().getSessions());
+        return new Result(
+                monitor.computeLogHash(),
+                environment.getEventCount(),
+                monitor.observed.mainline.size(),
+                monitor.observed.executions.size(),
+                faults.coverage);
+    }
+
+    private boolean isFinished() {
+        QueueView queue = cluster.monitor.getCommittedView();
+        return environment.getNowMs() > cluster.monitor.observed.faultsEndAtMs
+                && client.isIdle()
+                && queue.getPendingChanges().isEmpty()
+                && queue.getLedger().getChargedBuilds().isEmpty()
+                && queue.getLedger().getSessions().size() == cluster.workers.size()
+                && queue.getLedger().getSessions().stream().noneMatch(WorkerSession::suspected)
+                && cluster.getCoordinators().stream()
+                        .allMatch(host -> host.log.getAppliedCount() == cluster.consensus.committedEntries.size());
+    }
+}

@@ -1,0 +1,110 @@
+package io.mergeq.coordinator.simulation;
+
+import static com.google.common.base.Verify.verify;
+
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.SessionId;
+import io.mergeq.worker.ActivityRecorder;
+import io.mergeq.worker.SimulatedExecutor;
+import io.mergeq.worker.Worker;
+import io.mergeq.worker.WorkerEnvironment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A machine that runs the production {@link Worker}. As real process trees do, the builds of a killed or paused worker
+ * run until their lease deadline or until the next worker starts.
+ */
+final class WorkerHost implements Host, ActivityRecorder {
+    private final SimulatedCluster cluster;
+    private final Environment environment;
+    private final String name;
+    private final int slotCount;
+    private final Map<BuildId, Execution> executions = new LinkedHashMap<>();
+    private SimulatedProcess process;
+    private Worker worker;
+    private List<SessionId> storedSessions = List.of();
+    private int sessionCount;
+
+    WorkerHost(SimulatedCluster cluster, String name, int slotCount) {
+        this.cluster = cluster;
+        this.environment = cluster.environment;
+        this.name = name;
+        this.slotCount = slotCount;
+    }
+
+    @Override
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    @Override
+    public void startProcess() {
+        executions
+                .values()
+                .forEach(execution -> execution.endAtMs = Math.min(execution.endAtMs, environment.getNowMs()));
+        executions.clear();
+        process = new SimulatedProcess(environment, name);
+        worker = new Worker(
+                name,
+                slotCount,
+                new WorkerEnvironment(
+                        process,
+                        environment.random,
+                        new SimulatedTransport(cluster, process),
+                        new SimulatedExecutor(process),
+                        this,
+                        this::createSessionId));
+        process.execute(() -> worker.start(storedSessions));
+    }
+
+    void requestShutdown() {
+        process.execute(worker::requestShutdown);
+    }
+
+    void eraseDisk() {
+        storedSessions = List.of();
+    }
+
+    @Override
+    public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
+        Execution execution = new Execution(session, request, computeDeadlineMs(remainingLeaseMs));
+        executions.put(request.id(), execution);
+        cluster.monitor.recordStart(execution);
+        environment.reachStep(DispatchStep.BUILD_STARTED);
+    }
+
+    @Override
+    public void recordBuildStop(SessionId session, BuildId build, BuildReport report) {
+        Execution execution = executions.remove(build);
+        execution.endAtMs = Math.min(execution.endAtMs, environment.getNowMs());
+        execution.result = report.result();
+        environment.recordTrace(session + " stopped " + build + ": " + report.result());
+        environment.reachStep(DispatchStep.BUILD_STOPPED);
+    }
+
+    @Override
+    public void recordLeaseExtension(SessionId session, long remainingLeaseMs) {
+        for (Execution execution : executions.values()) {
+            verify(execution.endAtMs > environment.getNowMs(), "P3: %s extended a lease that had ended", session);
+            execution.endAtMs = computeDeadlineMs(remainingLeaseMs);
+        }
+    }
+
+    @Override
+    public void recordSessionEnd(SessionId session, String reason) {
+        environment.recordTrace(session + " is ending: " + reason);
+    }
+
+    private long computeDeadlineMs(long remainingLeaseMs) {
+        return environment.getNowMs() + process.convertToRealMs(remainingLeaseMs);
+    }
+
+    private SessionId createSessionId() {
+        storedSessions = List.of(new SessionId(name + "/" + ++sessionCount));
+        return storedSessions.get(0);
+    }
+}
