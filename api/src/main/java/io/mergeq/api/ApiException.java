@@ -41,6 +41,9 @@ public final class ApiException extends RuntimeException {
     }
 
     private static @Nullable Long getRetryAfterMs(ErrorCode code) {
+        if (code == ErrorCode.IN_PROGRESS) {
+            return 0L;
+        }
         if (!code.isRetryable()) {
             return null;
         }

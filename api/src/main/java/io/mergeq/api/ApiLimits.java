@@ -15,5 +15,8 @@ public final class ApiLimits {
     public static final int MAX_EVENT_PAGE_SIZE = 10_000;
     public static final int MAX_WAIT_MS = 25_000;
 
+    /** How long one request waits for a branch submission before it ends with {@link ErrorCode#IN_PROGRESS}. */
+    public static final int BRANCH_SUBMISSION_WAIT_MS = 2_000;
+
     private ApiLimits() {}
 }

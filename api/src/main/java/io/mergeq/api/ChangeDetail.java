@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holdReason absent unless the change is held
  * @param sequence the index in acceptance order
+ * @param branch absent for a simulated change
  * @param dependencies the unresolved dependencies in queue order
  * @param builds the retained builds in funding order; for a final change, as they were when it became final
  * @param verdict absent while the change is pending
@@ -23,8 +24,28 @@ public record ChangeDetail(
         List<String> targets,
         int linesChanged,
         @Nullable String parent,
+        @Nullable BranchDetail branch,
         long acceptedAtMs,
         @Nullable Long resolvedAtMs,
         List<String> dependencies,
         List<BuildDetail> builds,
-        @Nullable VerdictDetail verdict) {}
+        @Nullable VerdictDetail verdict) {
+    public ChangeDetail withBranch(BranchDetail branch) {
+        return new ChangeDetail(
+                id,
+                state,
+                holdReason,
+                sequence,
+                author,
+                title,
+                targets,
+                linesChanged,
+                parent,
+                branch,
+                acceptedAtMs,
+                resolvedAtMs,
+                dependencies,
+                builds,
+                verdict);
+    }
+}

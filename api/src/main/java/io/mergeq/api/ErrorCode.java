@@ -19,6 +19,8 @@ public enum ErrorCode {
     QUEUE_FULL(429, 3),
     OVERLOADED(429, 3),
     INTERNAL(500, 3),
+    /** The coordinator is still working on the request. Repeating it there returns the result. */
+    IN_PROGRESS(503, 3),
     /** No quorum was reached in time. A write may or may not have taken effect. */
     UNAVAILABLE(503, 3);
 

@@ -2,6 +2,8 @@ package io.mergeq.config;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
@@ -50,7 +53,23 @@ public final class YamlSection {
 
     /** Reads {@code file}, whose {@code format} field must equal {@code format}. */
     public static <T> T readFile(Path file, String format, Function<YamlSection, T> reader) {
-        return new YamlSection(file, "", parseFile(file)).read("", section -> {
+        try (InputStream input = Files.newInputStream(file)) {
+            return readRoot(file, parseYaml(file, new UnicodeReader(input), new LoaderOptions()), format, reader);
+        } catch (IOException e) {
+            throw ConfigException.forUnreadableFile(file, e);
+        }
+    }
+
+    /** Reads {@code text}, of any length, as if it were the content of the file {@code sourceName}. */
+    public static <T> T readText(String sourceName, String text, String format, Function<YamlSection, T> reader) {
+        LoaderOptions options = new LoaderOptions();
+        options.setCodePointLimit(Integer.MAX_VALUE);
+        Path file = Path.of(sourceName);
+        return readRoot(file, parseYaml(file, new StringReader(text), options), format, reader);
+    }
+
+    private static <T> T readRoot(Path file, Node root, String format, Function<YamlSection, T> reader) {
+        return new YamlSection(file, "", root).read("", section -> {
             String actual = section.require("format", Function.identity());
             if (!actual.equals(format)) {
                 throw section.createFieldError("format", "must be '" + format + "', but was '" + actual + "'");
@@ -59,9 +78,9 @@ public final class YamlSection {
         });
     }
 
-    private static Node parseFile(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            Node root = new Yaml().compose(new UnicodeReader(input));
+    private static Node parseYaml(Path file, Reader input, LoaderOptions options) {
+        try {
+            Node root = new Yaml(options).compose(input);
             if (root == null) {
                 throw new ConfigException(file + ": the file is empty");
             }
@@ -71,8 +90,6 @@ public final class YamlSection {
                     file + ":" + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
         } catch (YAMLException e) {
             throw new ConfigException(file + ": invalid YAML: " + e.getMessage(), e);
-        } catch (IOException e) {
-            throw ConfigException.forUnreadableFile(file, e);
         }
     }
 
@@ -80,7 +97,7 @@ public final class YamlSection {
         return findNode(key).map(value -> parseScalar(value, key, parser));
     }
 
-    <T> T require(String key, Function<String, T> parser) {
+    public <T> T require(String key, Function<String, T> parser) {
         return parseScalar(requireNode(key), key, parser);
     }
 
@@ -102,6 +119,21 @@ public final class YamlSection {
                 .toList();
     }
 
+    /** Returns a list field, which is empty if the field is absent or has no value. */
+    public <T> List<T> findList(String key, Function<String, T> parser) {
+        Node value = findNode(key).orElse(null);
+        if (value == null
+                || (value instanceof ScalarNode scalar && scalar.getValue().isEmpty())) {
+            return List.of();
+        }
+        if (!(value instanceof SequenceNode sequence)) {
+            throw createFieldError(key, "must be a list, such as [a, b]");
+        }
+        return sequence.getValue().stream()
+                .map(element -> parseScalar(element, key, parser))
+                .toList();
+    }
+
     <T> Optional<T> findSection(String key, Function<YamlSection, T> reader) {
         return findNode(key).map(value -> readSection(value, key, reader));
     }
@@ -110,14 +142,14 @@ public final class YamlSection {
         return readSection(requireNode(key), key, reader);
     }
 
-    <T> List<T> requireSections(String key, Function<YamlSection, T> reader) {
+    public <T> List<T> requireSections(String key, Function<YamlSection, T> reader) {
         return requireElements(key).stream()
                 .map(element -> readSection(element, key, reader))
                 .toList();
     }
 
     /** Creates an error at the line of {@code key}, or at the start of this section if the field is absent. */
-    ConfigException createFieldError(String key, String problem) {
+    public ConfigException createFieldError(String key, String problem) {
         NodeTuple field = fields.get(key);
         return createError(field == null ? node : field.getKeyNode(), prefix + key, problem);
     }

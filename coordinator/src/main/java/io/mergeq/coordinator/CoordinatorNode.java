@@ -2,6 +2,7 @@ package io.mergeq.coordinator;
 
 import com.google.common.io.Closer;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.control.ControlSettings;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
@@ -13,6 +14,9 @@ import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.WorkerEndpoint;
 import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.protocol.loop.ThreadEventLoop;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.ReplicatedLog;
@@ -21,6 +25,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One running coordinator: its store, state thread, Raft node, gRPC server and HTTP server. */
@@ -75,7 +80,20 @@ public final class CoordinatorNode implements AutoCloseable {
         transport.addWorkerService(new WorkerEndpoint(loop, controller.getWorkerGateway()));
         BuildLogReader logs = ClusterLogStore.open(config.dataDirectory(), transport);
         transport.start();
-        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs)::close);
+        Optional<BranchService> branches = openRepository(config, controller.getQueueService());
+        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, branches)::close);
+    }
+
+    private Optional<BranchService> openRepository(CoordinatorConfig config, QueueService service) throws IOException {
+        if (config.repository().isEmpty()) {
+            return Optional.empty();
+        }
+        RepositoryConfig repository = config.repository().get();
+        Mirror mirror = Mirror.open(config.dataDirectory().resolve("mirror"), repository.url());
+        TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
+        BranchService branches = BranchService.start(config, service, mirror, targets);
+        addCloseAction(branches::close);
+        return Optional.of(branches);
     }
 
     /** Actions run in the reverse order of their addition. */

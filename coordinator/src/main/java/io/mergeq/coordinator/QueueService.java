@@ -4,12 +4,14 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The queue as any coordinator serves it. Methods are thread-safe and do not block. Futures fail with a
@@ -31,6 +33,9 @@ public interface QueueService {
 
     /** Runs {@code reader} once every command committed before this call is applied here. Its exception fails the future. */
     <T> CompletableFuture<T> readState(StateReader<T> reader);
+
+    /** Like {@link #readState}, for a reader that needs payloads. */
+    <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader);
 
     /** Returns the local final changes and events. A query that follows a {@link #readState} is linearizable. */
     HistoryReader getHistory();

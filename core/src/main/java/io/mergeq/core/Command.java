@@ -14,6 +14,9 @@ public sealed interface Command {
     /** Accepts a change. A retry with the same id and digest succeeds without effect. */
     record SubmitChange(Submission submission) implements Command {}
 
+    /** Accepts a branch of the repository, unless its analysis is stale. */
+    record SubmitBranch(BranchSubmission branch) implements Command {}
+
     /** Withdraws a change. Only its submitter or an administrator may. A retry succeeds without effect. */
     record CancelChange(ChangeId change, String actor, boolean administrator) implements Command {}
 

@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * cannot break a promise. Landing, refutation and the failure of stacked changes need no command of their own: they
  * happen in the transition that makes them due. With a repository, a change lands only through a {@link LandingIntent}.
  */
-public final class QueueStateMachine {
+public final class QueueStateMachine implements SubmissionView {
     private final QueueState state;
     private final BuildManager builds;
     private final VerdictManager verdicts;
     private final SubmissionManager submissions;
+    private final BranchSubmissionManager branches;
     private final SessionManager sessions;
     private final ControlManager controls;
     private final BuildRequestFactory buildRequests;
@@ -32,6 +33,7 @@ public final class QueueStateMachine {
         this.builds = new BuildManager(state);
         this.verdicts = new VerdictManager(state, builds);
         this.submissions = new SubmissionManager(state, verdicts);
+        this.branches = new BranchSubmissionManager(state, submissions, verdicts);
         this.sessions = new SessionManager(state, builds, verdicts);
         this.controls = new ControlManager(state, verdicts);
         this.buildRequests = new BuildRequestFactory(state);
@@ -52,7 +54,16 @@ public final class QueueStateMachine {
         return state;
     }
 
-    /** Returns the submission of a pending or final change. */
+    @Override
+    public UndecidedChanges getUndecidedChanges() {
+        return new UndecidedChanges(
+                List.copyOf(state.pendingSubmissions.values()),
+                state.nextSequence,
+                state.getMainline().getCommit(),
+                state.timeMs);
+    }
+
+    @Override
     public @Nullable Submission findSubmission(ChangeId id) {
         return state.findSubmission(id);
     }
@@ -85,6 +96,8 @@ public final class QueueStateMachine {
             sessions.applyReport(finish);
         } else if (command instanceof Command.SubmitChange submit) {
             submissions.submitChange(submit.submission());
+        } else if (command instanceof Command.SubmitBranch submit) {
+            branches.submitBranch(submit.branch());
         } else if (command instanceof Command.PreemptBuild preempt) {
             builds.preemptBuild(preempt.build());
         } else if (command instanceof Command.FailChange fail) {

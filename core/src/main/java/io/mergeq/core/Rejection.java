@@ -17,6 +17,7 @@ public record Rejection(Reason reason, String message) {
         INVALID_PATH,
         DUPLICATE_BUILD,
         INSUFFICIENT_EVIDENCE,
+        STALE_ANALYSIS,
         CHANGE_LANDING,
         STALE_MAINLINE
     }

@@ -42,8 +42,12 @@ public sealed interface Verdict {
         }
     }
 
-    /** The change was withdrawn by {@code actor}. */
-    record Cancelled(String actor) implements Verdict {
+    /** The change was withdrawn by {@code actor}, or replaced by the newer change {@code supersededBy} of its branch. */
+    record Cancelled(String actor, @Nullable ChangeId supersededBy) implements Verdict {
+        public Cancelled(String actor) {
+            this(actor, null);
+        }
+
         @Override
         public FinalState state() {
             return FinalState.CANCELLED;

@@ -23,6 +23,7 @@ public record SquashedMessage(String author, String text) {
     static SquashedMessage readMessage(Git git, ChangeId id, GitChange change) throws GitException {
         List<String> range = new ArrayList<>(List.of("--no-merges", change.commit(), "--not"));
         range.addAll(change.baseCommits());
+        range.addAll(change.landedCommits());
         List<SourceCommit> commits = readCommits(git, range);
         if (commits.isEmpty()) {
             commits = readCommits(git, List.of("-1", change.commit()));

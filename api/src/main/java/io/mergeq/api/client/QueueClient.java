@@ -2,8 +2,10 @@ package io.mergeq.api.client;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
+import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeFilter;
@@ -63,6 +65,21 @@ public final class QueueClient {
         return transport.sendRequest(
                 ApiRequest.createPost("/v1/change-batches", new BatchSubmitRequest(requests)),
                 BatchSubmitResponse.class);
+    }
+
+    /** Returns once the branch's commit is pinned and a quorum has the change, however long its analysis takes. */
+    public SubmitResponse submitBranch(BranchSubmitRequest branch) {
+        ApiRequest request = new ApiRequest(
+                "POST", "/v1/branch-submissions", branch, Duration.ofMillis(ApiLimits.BRANCH_SUBMISSION_WAIT_MS));
+        while (true) {
+            try {
+                return transport.sendRequest(request, SubmitResponse.class);
+            } catch (ApiException e) {
+                if (e.getCode() != ErrorCode.IN_PROGRESS) {
+                    throw e;
+                }
+            }
+        }
     }
 
     public ChangeDetail getChange(String id) {

@@ -5,6 +5,7 @@ import static io.mergeq.cli.client.TerminalText.formatDuration;
 import static io.mergeq.cli.client.TerminalText.formatList;
 
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
@@ -53,6 +54,13 @@ final class ResponsePrinter {
             fields.addRow("Author", change.author())
                     .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
                     .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
+            BranchDetail branch = change.branch();
+            if (branch != null) {
+                if (branch.allTargetsReason() != null) {
+                    fields.addRow("", "all targets, because " + branch.allTargetsReason());
+                }
+                fields.addRow("Branch", branch.ref() + " at " + branch.commit());
+            }
             if (change.parent() != null) {
                 fields.addRow("Parent", change.parent());
             }

@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiException;
+import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SubmitRequest;
@@ -18,11 +19,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code mergeq submit}. */
 @Command(
@@ -34,12 +38,20 @@ public final class SubmitCommand implements Callable<Integer> {
     private static final String REPLACEMENT_CHARACTER = "\uFFFD";
     private static final int GENERATED_ID_DIGITS = 14;
 
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = "--ref",
+            paramLabel = "BRANCH",
+            description = "The branch to land, as pushed to the cluster's repository.")
+    private @Nullable String ref;
+
     @Option(
             names = {"--targets", "--target"},
-            required = true,
             split = ",",
             paramLabel = "TARGET",
-            description = "The build targets that the change affects; * for all.")
+            description = "Instead of --ref: the targets that a simulated change affects; * for all.")
     private List<String> targets = new ArrayList<>();
 
     @Option(
@@ -77,8 +89,29 @@ public final class SubmitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        SubmitOptionChecks.checkOptions(spec.commandLine().getParseResult());
         checkArgumentEncoding();
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
+        Function<QueueClient, SubmitResponse> submission = createSubmission(changeId);
+        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        SubmitResponse response = submitChange(client, submission, changeId);
+        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
+        if (!waitsForVerdict) {
+            printer.printAcceptance(response);
+            return ExitStatus.SUCCESS;
+        }
+        PrintWriter errors = output.getErrorWriter();
+        errors.println(response.id() + " accepted");
+        ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(response.id());
+        printer.printVerdict(change);
+        return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+    }
+
+    private Function<QueueClient, SubmitResponse> createSubmission(String changeId) {
+        if (ref != null) {
+            BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref);
+            return client -> client.submitBranch(request);
+        }
         List<String> targetNames = targets.stream().map(String::strip).toList();
         if (targetNames.isEmpty() || targetNames.contains("")) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "--targets must not contain a blank target");
@@ -91,23 +124,12 @@ public final class SubmitCommand implements Callable<Integer> {
                 linesChanged,
                 parent,
                 simulation.createSimulation(changeId, targetNames));
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
-        SubmitResponse response = submitChange(client, request);
-        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
-        if (!waitsForVerdict) {
-            printer.printAcceptance(response);
-            return ExitStatus.SUCCESS;
-        }
-        PrintWriter errors = output.getErrorWriter();
-        errors.println(changeId + " accepted");
-        ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(changeId);
-        printer.printVerdict(change);
-        return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+        return client -> client.submitChange(request);
     }
 
     /** The JVM replaces the bytes of an argument that it cannot decode, which would make distinct ids or targets equal. */
     private void checkArgumentEncoding() {
-        if (Stream.concat(Stream.of(id, title, author, parent), targets.stream())
+        if (Stream.concat(Stream.of(id, ref, title, author, parent), targets.stream())
                 .anyMatch(text -> text != null && text.contains(REPLACEMENT_CHARACTER))) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,
@@ -115,16 +137,17 @@ public final class SubmitCommand implements Callable<Integer> {
         }
     }
 
-    private static SubmitResponse submitChange(QueueClient client, SubmitRequest request) {
+    private static SubmitResponse submitChange(
+            QueueClient client, Function<QueueClient, SubmitResponse> submission, String changeId) {
         try {
-            return client.submitChange(request);
+            return submission.apply(client);
         } catch (ApiException e) {
             if (e.getCode().getExitStatus() != ExitStatus.UNAVAILABLE) {
                 throw e;
             }
             throw new CommandException(
                     ExitStatus.UNAVAILABLE,
-                    e.getMessage() + "; the change may have been accepted, so retry with --id " + request.id(),
+                    e.getMessage() + "; the change may have been accepted, so retry with --id " + changeId,
                     e);
         }
     }

@@ -5,6 +5,7 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -43,7 +44,7 @@ final class ClusterOptions {
                     + ", but free ports for 'up --data-dir'.")
     Optional<Integer> basePort = Optional.empty();
 
-    ClusterDefinition createDefinition(List<String> hosts, int firstPort, int defaultBudget) {
+    ClusterDefinition createDefinition(List<String> hosts, int firstPort, int defaultBudget) throws IOException {
         try {
             return repository.addRepository(
                     ClusterDefinition.create(hosts, firstPort, budget.orElse(defaultBudget), policy));

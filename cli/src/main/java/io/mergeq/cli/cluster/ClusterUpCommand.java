@@ -3,10 +3,13 @@ package io.mergeq.cli.cluster;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.WorkerConfig;
 import io.mergeq.planner.Policy;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -107,6 +110,29 @@ final class ClusterUpCommand implements Callable<Integer> {
                 "--base-port",
                 options.basePort,
                 stored.peers().get(0).httpAddress().port());
+        RepositoryOptions flags = options.repository;
+        Optional<RepositoryConfig> repository = stored.repository();
+        requireStoredSetting("--repository", flags.url, repository.map(RepositoryConfig::url));
+        requireStoredSetting(
+                "--target-command", flags.targetCommand, repository.flatMap(RepositoryConfig::targetCommand));
+        requireStoredSetting("--target-timeout", flags.targetTimeout, repository.map(RepositoryConfig::targetTimeout));
+        for (LocalNode worker : cluster.listNodes(NodeRole.WORKER)) {
+            Optional<BuildConfig> build = WorkerConfig.load(NodeRole.WORKER.getConfigFile(worker.directory()))
+                    .build();
+            requireStoredSetting("--build-command", flags.buildCommand, build.map(BuildConfig::command));
+            requireStoredSetting("--build-timeout", flags.buildTimeout, build.map(BuildConfig::timeout));
+        }
+    }
+
+    /** Like {@link #requireStoredValue}, for a value that may be absent or hold credentials. */
+    private <T> void requireStoredSetting(String flag, Optional<T> requested, Optional<T> stored) {
+        if (requested.isPresent() && !requested.equals(stored)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    flag + " differs from the configuration of the cluster in "
+                            + directoryOption.getDirectory().root()
+                            + "; edit the files of its nodes, or use another --data-dir");
+        }
     }
 
     private <T> void requireStoredValue(String flag, Optional<T> requested, T stored) {

@@ -6,6 +6,7 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -49,7 +50,7 @@ final class RepositoryOptions {
     Optional<Duration> targetTimeout = Optional.empty();
 
     /** Returns {@code definition} with the repository that these options name, if any. */
-    ClusterDefinition addRepository(ClusterDefinition definition) {
+    ClusterDefinition addRepository(ClusterDefinition definition) throws IOException {
         if (url.isEmpty()) {
             if (Stream.of(buildCommand, buildTimeout, targetCommand, targetTimeout)
                     .anyMatch(Optional::isPresent)) {
@@ -60,6 +61,7 @@ final class RepositoryOptions {
         }
         String command = buildCommand.orElseThrow(
                 () -> new CommandException(ExitStatus.USAGE_ERROR, "--repository requires --build-command"));
+        RepositoryCheck.requireUsableRepository(url.get());
         return definition.withRepository(
                 new RepositoryConfig(
                         url.get(), targetCommand, targetTimeout.orElse(RepositoryConfig.DEFAULT_TARGET_TIMEOUT)),

@@ -8,6 +8,7 @@ import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Admits requests from any thread, and moves them to the event loop under a timeout. */
 final class ReplicatedQueueService implements QueueService {
@@ -53,6 +55,11 @@ final class ReplicatedQueueService implements QueueService {
     public <T> CompletableFuture<T> readState(StateReader<T> reader) {
         return admitRequest(result -> loop.handleCompletion(
                 log.awaitReadBarrier(), unused -> runReader(reader, result), error -> failRequest(result, error)));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
+        return readState((queue, planner) -> reader.apply(replica.getStore().getSubmissionView()));
     }
 
     @Override

@@ -64,6 +64,7 @@ final class ChangeMapper {
                 spec.targets(),
                 spec.linesChanged(),
                 formatId(spec.parent()),
+                null,
                 change.getAcceptedAtMs(),
                 null,
                 change.getDependencies().stream()
@@ -87,6 +88,7 @@ final class ChangeMapper {
                 spec.targets(),
                 spec.linesChanged(),
                 formatId(spec.parent()),
+                null,
                 outcome.acceptedAtMs(),
                 outcome.resolvedAtMs(),
                 List.of(),
@@ -135,7 +137,9 @@ final class ChangeMapper {
                     null);
         }
         String actor = ((Verdict.Cancelled) verdict).actor();
-        return new VerdictDetail("requested by " + actor, null, null, null, null, null, null, actor);
+        ChangeId successor = ((Verdict.Cancelled) verdict).supersededBy();
+        String message = successor == null ? "requested by " + actor : "superseded by " + successor;
+        return new VerdictDetail(message, null, null, null, null, null, null, actor);
     }
 
     private static @Nullable String formatId(@Nullable Object id) {

@@ -1,20 +1,25 @@
 package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ApiException;
+import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Reads and cancels one change. */
 final class ChangeRoutes {
     private final QueueService service;
     private final VerdictWatcher watcher;
+    private final boolean hasRepository;
 
-    ChangeRoutes(QueueService service, VerdictWatcher watcher) {
+    ChangeRoutes(QueueService service, VerdictWatcher watcher, boolean hasRepository) {
+        this.hasRepository = hasRepository;
         this.service = service;
         this.watcher = watcher;
     }
@@ -41,6 +46,20 @@ final class ChangeRoutes {
     }
 
     private ChangeDetail readChange(ChangeId id) {
+        ChangeDetail change = readChangeState(id);
+        if (!hasRepository) {
+            return change;
+        }
+        AcceptedBranch branch = AcceptedBranch.fromSubmission(
+                service.readSubmissions(view -> Objects.requireNonNull(view.findSubmission(id)))
+                        .join());
+        return change.withBranch(new BranchDetail(
+                branch.change().branch(),
+                branch.change().commit(),
+                branch.analysis().allTargetsReason()));
+    }
+
+    private ChangeDetail readChangeState(ChangeId id) {
         // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
         return service.readState((queue, planner) ->
                         Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))

@@ -10,6 +10,8 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.logs.BuildLogReader;
+import io.mergeq.coordinator.submission.BranchService;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -33,17 +35,19 @@ public final class HttpServer implements AutoCloseable {
             Executors.newFixedThreadPool(LONG_POLL_THREAD_COUNT, task -> new Thread(task, "http-long-poll"));
     private final Javalin javalin;
 
-    private HttpServer(CoordinatorConfig config, QueueService service, BuildLogReader logs) {
+    private HttpServer(
+            CoordinatorConfig config, QueueService service, BuildLogReader logs, Optional<BranchService> branches) {
         watcher = VerdictWatcher.start(service);
         javalin = Javalin.create(settings -> {
             configureServer(settings, config);
-            registerRoutes(settings.routes, config, service, logs);
+            registerRoutes(settings.routes, config, service, logs, branches);
         });
     }
 
     /** Listens on the HTTP port of {@code config}, with TLS if that is configured. */
-    public static HttpServer start(CoordinatorConfig config, QueueService service, BuildLogReader logs) {
-        HttpServer server = new HttpServer(config, service, logs);
+    public static HttpServer start(
+            CoordinatorConfig config, QueueService service, BuildLogReader logs, Optional<BranchService> branches) {
+        HttpServer server = new HttpServer(config, service, logs, branches);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -65,15 +69,20 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void registerRoutes(
-            RoutesConfig routes, CoordinatorConfig config, QueueService service, BuildLogReader logs) {
+            RoutesConfig routes,
+            CoordinatorConfig config,
+            QueueService service,
+            BuildLogReader logs,
+            Optional<BranchService> branches) {
         ApiRouter router = new ApiRouter(
                 routes,
                 config.credentials(),
                 new RequestBodyReader(config.limits().maxRequestBytes()),
                 longPollExecutor);
         new HealthRoutes(service).registerRoutes(routes);
-        new SubmissionRoutes(service, config.limits()).registerRoutes(router);
-        new ChangeRoutes(service, watcher).registerRoutes(router);
+        new SubmissionRoutes(service, config.limits(), branches.isPresent()).registerRoutes(router);
+        new BranchRoutes(service, config.limits(), branches).registerRoutes(router);
+        new ChangeRoutes(service, watcher, branches.isPresent()).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new QueueRoutes(service).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);

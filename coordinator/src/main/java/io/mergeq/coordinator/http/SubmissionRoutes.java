@@ -6,6 +6,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.config.Limits;
@@ -26,10 +27,12 @@ import java.util.Optional;
 /** Accepts changes. */
 final class SubmissionRoutes {
     private final QueueService service;
+    private final boolean hasRepository;
     private final int maxTargetCount;
     private final PendingChangeLimit pendingLimit;
 
-    SubmissionRoutes(QueueService service, Limits limits) {
+    SubmissionRoutes(QueueService service, Limits limits, boolean hasRepository) {
+        this.hasRepository = hasRepository;
         this.service = service;
         this.maxTargetCount = limits.maxTargetsPerChange();
         this.pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
@@ -41,6 +44,7 @@ final class SubmissionRoutes {
     }
 
     private SubmitResponse submitChange(ApiCall call) {
+        requireSimulatedCluster();
         SubmitRequest request = call.readBody(SubmitRequest.class);
         checkTargets(request);
         Submission submission = createSubmission(request, call.getUserName());
@@ -50,6 +54,7 @@ final class SubmissionRoutes {
     }
 
     private BatchSubmitResponse submitBatch(ApiCall call) {
+        requireSimulatedCluster();
         List<ChangeId> ids = new ArrayList<>();
         List<Command> commands = new ArrayList<>();
         for (SubmitRequest request : call.readBody(BatchSubmitRequest.class).changes()) {
@@ -73,6 +78,14 @@ final class SubmissionRoutes {
                                         .map(ApiException::getError)
                                         .orElse(null)))
                 .toList());
+    }
+
+    private void requireSimulatedCluster() {
+        if (hasRepository) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "this cluster lands on a git repository and computes targets itself; submit a branch with --ref, or POST /v1/branch-submissions");
+        }
     }
 
     private void checkTargets(SubmitRequest request) {

@@ -8,6 +8,7 @@ import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Submission;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
 import io.mergeq.protocol.storage.LogEntry;
 import io.mergeq.protocol.storage.SnapshotCodec;
@@ -79,6 +80,11 @@ public final class QueueStore implements AutoCloseable {
     public QueueView getView() {
         requireIntactState();
         return stateMachine.getView();
+    }
+
+    public SubmissionView getSubmissionView() {
+        requireIntactState();
+        return stateMachine;
     }
 
     /** Returns the submission of a pending or final change. */

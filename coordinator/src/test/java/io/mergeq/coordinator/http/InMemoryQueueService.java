@@ -5,6 +5,7 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.LogEntry;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** The production state machine and store, without replication, planning or workers. */
 final class InMemoryQueueService implements QueueService {
@@ -47,6 +49,11 @@ final class InMemoryQueueService implements QueueService {
         CompletableFuture<T> result = quorum.thenApply(unused -> runReader(reader));
         readCount.incrementAndGet();
         return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
+        return readState((queue, planner) -> reader.apply(store.getSubmissionView()));
     }
 
     @Override

@@ -76,7 +76,8 @@ final class ServerFixture implements AutoCloseable {
                         base.tls(),
                         Optional.empty()),
                 service,
-                build -> Optional.empty());
+                build -> Optional.empty(),
+                Optional.empty());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");
     }

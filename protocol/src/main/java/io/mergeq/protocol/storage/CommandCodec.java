@@ -18,6 +18,8 @@ public final class CommandCodec {
             message.getInitializeQueueBuilder().setBudget(initialize.budget());
         } else if (command instanceof Command.SubmitChange submit) {
             message.setSubmitChange(ChangeCodec.encodeSubmission(submit.submission()));
+        } else if (command instanceof Command.SubmitBranch submit) {
+            message.setSubmitBranch(BranchSubmissionCodec.encodeSubmission(submit.branch()));
         } else if (command instanceof Command.CancelChange cancel) {
             message.getCancelChangeBuilder()
                     .setChange(cancel.change().value())
@@ -85,6 +87,8 @@ public final class CommandCodec {
             case INITIALIZE_QUEUE ->
                 new Command.InitializeQueue(message.getInitializeQueue().getBudget());
             case SUBMIT_CHANGE -> new Command.SubmitChange(ChangeCodec.decodeSubmission(message.getSubmitChange()));
+            case SUBMIT_BRANCH ->
+                new Command.SubmitBranch(BranchSubmissionCodec.decodeSubmission(message.getSubmitBranch()));
             case CANCEL_CHANGE -> {
                 var cancel = message.getCancelChange();
                 yield new Command.CancelChange(

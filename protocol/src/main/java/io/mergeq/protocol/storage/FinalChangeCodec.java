@@ -40,7 +40,7 @@ public final class FinalChangeCodec {
         return new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest());
     }
 
-    private static TypesProto.Verdict encodeVerdict(Verdict verdict) {
+    static TypesProto.Verdict encodeVerdict(Verdict verdict) {
         var message = TypesProto.Verdict.newBuilder();
         if (verdict instanceof Verdict.Landed landed) {
             message.getLandedBuilder().setBuildId(landed.build().value()).setMainlineIndex(landed.mainlineIndex());
@@ -60,13 +60,17 @@ public final class FinalChangeCodec {
             }
         } else if (verdict instanceof Verdict.Cancelled cancelled) {
             message.getCancelledBuilder().setActor(cancelled.actor());
+            if (cancelled.supersededBy() != null) {
+                message.getCancelledBuilder()
+                        .setSupersededBy(cancelled.supersededBy().value());
+            }
         } else {
             throw new IllegalArgumentException("unsupported verdict " + verdict);
         }
         return message.build();
     }
 
-    private static Verdict decodeVerdict(TypesProto.Verdict message) {
+    static Verdict decodeVerdict(TypesProto.Verdict message) {
         return switch (message.getTypeCase()) {
             case LANDED -> {
                 var landed = message.getLanded();
@@ -84,7 +88,12 @@ public final class FinalChangeCodec {
                         failed.hasTarget() ? failed.getTarget() : null,
                         failed.hasConflictsWith() ? new ChangeId(failed.getConflictsWith()) : null);
             }
-            case CANCELLED -> new Verdict.Cancelled(message.getCancelled().getActor());
+            case CANCELLED -> {
+                var cancelled = message.getCancelled();
+                yield new Verdict.Cancelled(
+                        cancelled.getActor(),
+                        cancelled.hasSupersededBy() ? new ChangeId(cancelled.getSupersededBy()) : null);
+            }
             case TYPE_NOT_SET ->
                 throw new StoredFormatException("verdict has a type that this release does not support");
         };

@@ -1,0 +1,12 @@
+package io.mergeq.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The origin of a change in the git repository.
+ *
+ * @param commit the commit that {@code ref} had at submission
+ * @param allTargetsReason why the change conflicts with every other, if it does
+ */
+public record BranchDetail(
+        String ref, String commit, @Nullable String allTargetsReason) {}

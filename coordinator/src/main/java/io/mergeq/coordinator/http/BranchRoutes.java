@@ -1,0 +1,84 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.config.Limits;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Rejection;
+import io.mergeq.git.submission.BranchRequest;
+import io.mergeq.git.submission.InvalidBranchException;
+import io.mergeq.git.submission.SubmissionResult;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Accepts branches of the repository. */
+final class BranchRoutes {
+    private static final long REPOSITORY_RETRY_AFTER_MS = 1_000;
+
+    private final Optional<BranchService> branches;
+    private final PendingChangeLimit pendingLimit;
+
+    /** Creates the routes. {@code branches} is empty in a cluster with simulated builds. */
+    BranchRoutes(QueueService service, Limits limits, Optional<BranchService> branches) {
+        this.pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
+        this.branches = branches;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addPost("/v1/branch-submissions", this::submitBranch);
+    }
+
+    private SubmitResponse submitBranch(ApiCall call) {
+        BranchSubmitRequest body = call.readBody(BranchSubmitRequest.class);
+        BranchService service = branches.orElseThrow(
+                () -> ApiException.forField(
+                        "ref",
+                        "requires a cluster with a repository, but this one simulates builds; submit targets instead, or create a cluster with --repository"));
+        pendingLimit.admitChanges(List.of(new ChangeId(body.id())));
+        SubmissionResult result = awaitResult(service.submitBranch(
+                new BranchRequest(new ChangeId(body.id()), body.ref(), call.getUserName(), call.isAdministrator())));
+        if (result instanceof SubmissionResult.Accepted accepted) {
+            return new SubmitResponse(accepted.id().value());
+        }
+        Rejection rejection = ((SubmissionResult.Rejected) result).rejection();
+        throw switch (rejection.reason()) {
+            case STALE_ANALYSIS, CHANGE_LANDING -> new ApiException(ErrorCode.UNAVAILABLE, rejection.message());
+            default -> Commands.convertRejection(rejection);
+        };
+    }
+
+    private static SubmissionResult awaitResult(Future<SubmissionResult> result) {
+        try {
+            return result.get(ApiLimits.BRANCH_SUBMISSION_WAIT_MS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            throw new ApiException(ErrorCode.IN_PROGRESS, "the branch is still being fetched or analyzed");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ApiException(ErrorCode.UNAVAILABLE, "the coordinator is stopping");
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof InvalidBranchException invalid) {
+                throw ApiException.forField("ref", String.valueOf(invalid.getMessage()));
+            }
+            if (e.getCause() instanceof IOException failure) {
+                throw new ApiException(new ApiError(
+                        ErrorCode.UNAVAILABLE,
+                        "the repository is unavailable: " + failure.getMessage(),
+                        null,
+                        REPOSITORY_RETRY_AFTER_MS));
+            }
+            throw e.getCause() instanceof RuntimeException failure ? failure : new CompletionException(e.getCause());
+        }
+    }
+}

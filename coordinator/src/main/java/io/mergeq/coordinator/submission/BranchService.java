@@ -1,0 +1,122 @@
+package io.mergeq.coordinator.submission;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.submission.BranchRequest;
+import io.mergeq.git.submission.BranchSubmitter;
+import io.mergeq.git.submission.CommitPins;
+import io.mergeq.git.submission.SubmissionQueue;
+import io.mergeq.git.submission.SubmissionResult;
+import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.replication.ReplicationStatus;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs branch submissions on a bounded pool of threads, and on the leader deletes the pins that are no longer used. */
+public final class BranchService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BranchService.class);
+    private static final int THREAD_COUNT = 16;
+    private static final int MAX_SUBMISSIONS_IN_PROGRESS = 1_024;
+    private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
+
+    private final QueueService service;
+    private final Mirror mirror;
+    private final BranchSubmitter submitter;
+    private final CommitPins pins;
+    private final Map<BranchRequest, Future<SubmissionResult>> submissionsInProgress = new HashMap<>();
+    private final ExecutorService submissionExecutor =
+            Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("mergeq-submit-%d"));
+    private final ScheduledExecutorService maintenanceExecutor =
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("mergeq-pins"));
+    private boolean mirrorFetched;
+    private long cleanedEventSequence = -1;
+
+    private BranchService(CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
+        SubmissionQueue queue = new ReplicatedSubmissionQueue(service);
+        this.service = service;
+        this.mirror = mirror;
+        this.pins = new CommitPins(mirror, queue);
+        this.submitter = new BranchSubmitter(
+                mirror,
+                targets,
+                queue,
+                config.limits().maxTargetsPerChange(),
+                config.repository().orElseThrow().targetTimeout(),
+                Clock.systemUTC());
+    }
+
+    public static BranchService start(
+            CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
+        BranchService branches = new BranchService(config, service, mirror, targets);
+        Future<?> unused = branches.maintenanceExecutor.scheduleWithFixedDelay(
+                branches::runMaintenance, 0, CLEANUP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return branches;
+    }
+
+    /** Starts {@link BranchSubmitter#submitBranch}, or returns the run of an equal request that is in progress. */
+    public synchronized Future<SubmissionResult> submitBranch(BranchRequest request) {
+        if (submissionsInProgress.size() >= MAX_SUBMISSIONS_IN_PROGRESS
+                && !submissionsInProgress.containsKey(request)) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED, MAX_SUBMISSIONS_IN_PROGRESS + " branch submissions are already in progress");
+        }
+        return submissionsInProgress.computeIfAbsent(
+                request, unused -> submissionExecutor.submit(() -> runSubmission(request)));
+    }
+
+    @Override
+    public void close() {
+        submissionExecutor.shutdownNow();
+        maintenanceExecutor.shutdownNow();
+    }
+
+    private SubmissionResult runSubmission(BranchRequest request) throws IOException {
+        try {
+            return submitter.submitBranch(request);
+        } finally {
+            synchronized (this) {
+                submissionsInProgress.remove(request);
+            }
+        }
+    }
+
+    private void runMaintenance() {
+        try {
+            if (!mirrorFetched) {
+                // Otherwise the first submission on a follower would wait for the clone.
+                mirror.fetchMainline();
+                mirrorFetched = true;
+            }
+            long eventSequence = service.getHistory().getLastEventSequence();
+            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER
+                    && eventSequence != cleanedEventSequence) {
+                pins.deleteUnusedPins();
+                cleanedEventSequence = eventSequence;
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Repository maintenance failed and will be repeated: {}", e.getMessage());
+        }
+    }
+
+    private static ThreadFactory createThreadFactory(String nameFormat) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat(nameFormat)
+                .setDaemon(true)
+                .build();
+    }
+}

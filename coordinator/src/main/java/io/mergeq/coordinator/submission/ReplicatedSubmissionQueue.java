@@ -1,0 +1,40 @@
+package io.mergeq.coordinator.submission;
+
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SubmissionView;
+import io.mergeq.core.UndecidedChanges;
+import io.mergeq.git.submission.SubmissionQueue;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adapts a {@link QueueService} to the blocking interface of branch submission. */
+record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueue {
+    @Override
+    public UndecidedChanges readUndecidedChanges() {
+        return service.readSubmissions(SubmissionView::getUndecidedChanges).join();
+    }
+
+    @Override
+    public @Nullable FinalChange findFinalChange(ChangeId id) {
+        return service.getHistory().findChange(id);
+    }
+
+    @Override
+    public List<FinalChange> listRecentFinalChanges(int limit) {
+        return service.getHistory().getRecentOutcomes(limit).stream()
+                .flatMap(outcome ->
+                        Stream.ofNullable(findFinalChange(outcome.spec().id())))
+                .toList();
+    }
+
+    @Override
+    public Optional<Rejection> executeCommand(Command command) {
+        return service.executeCommand(command).join();
+    }
+}

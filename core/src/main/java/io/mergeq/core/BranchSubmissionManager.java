@@ -1,0 +1,60 @@
+package io.mergeq.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** Accepts a branch, supersedes its earlier change and records a merge failure, all in one transition. */
+final class BranchSubmissionManager {
+    private final QueueState state;
+    private final SubmissionManager submissions;
+    private final VerdictManager verdicts;
+
+    BranchSubmissionManager(QueueState state, SubmissionManager submissions, VerdictManager verdicts) {
+        this.state = state;
+        this.submissions = submissions;
+        this.verdicts = verdicts;
+    }
+
+    void submitBranch(BranchSubmission branch) throws CommandRejectedException {
+        Submission submission = branch.submission();
+        ChangeId id = submission.spec().id();
+        if (state.findSubmission(id) != null) {
+            submissions.submitChange(submission);
+            return;
+        }
+        requireCurrentAnalysis(branch);
+        PendingChange superseded = findSupersededChange(branch);
+        // This is the last step that can reject the command, and the first that mutates the state.
+        submissions.submitChange(submission);
+        if (superseded != null) {
+            verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
+        }
+        if (branch.failure() != null) {
+            verdicts.resolveChange(state.requireUndecidedChange(id), branch.failure());
+        }
+    }
+
+    private void requireCurrentAnalysis(BranchSubmission branch) throws CommandRejectedException {
+        if (branch.expectedSequence() != state.nextSequence
+                || !branch.expectedMainlineCommit().equals(state.getMainline().getCommit())
+                || state.timeMs >= branch.expiresAtMs()) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of the branch");
+        }
+    }
+
+    private @Nullable PendingChange findSupersededChange(BranchSubmission branch) throws CommandRejectedException {
+        ChangeId id = branch.supersedes();
+        Submission earlier = id == null ? null : state.pendingSubmissions.get(id);
+        if (earlier == null) {
+            return null;
+        }
+        if (!branch.administrator()
+                && !earlier.submitter().equals(branch.submission().submitter())) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.PERMISSION_DENIED,
+                    "the branch is pending as change " + id + ", which only " + earlier.submitter()
+                            + " or an administrator may supersede");
+        }
+        return state.requireUndecidedChange(earlier.spec().id());
+    }
+}

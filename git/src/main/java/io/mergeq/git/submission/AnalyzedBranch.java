@@ -1,0 +1,63 @@
+package io.mergeq.git.submission;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.Verdict;
+import io.mergeq.git.targets.DiffAnalysis;
+import io.mergeq.git.targets.GraphEdit;
+import io.mergeq.git.targets.TargetImpact;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A branch that is ready to be accepted. It has either a {@code failure}, or a {@code diff} and a {@code pin}. */
+record AnalyzedBranch(
+        ChangeId id,
+        FetchedBranch branch,
+        BranchStack stack,
+        @Nullable DiffAnalysis diff,
+        @Nullable String pin,
+        Verdict.@Nullable Failed failure) {
+    private static final int MAX_AUTHOR_CODE_POINTS = 160;
+    private static final int MAX_TITLE_CODE_POINTS = 500;
+
+    static AnalyzedBranch forFailure(
+            ChangeId id, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
+        return new AnalyzedBranch(id, branch, stack, null, null, new Verdict.Failed(reason, message, null, null, null));
+    }
+
+    /** Returns the change to accept after {@code earlierChanges}, the changes that the fetched mainline lacks. */
+    AcceptedBranch createChange(Collection<AcceptedBranch> earlierChanges, int maxTargetCount) {
+        TargetImpact impact = diff == null
+                ? TargetImpact.forAllTargets("it failed before target analysis", GraphEdit.NONE)
+                : diff.computeImpact(AcceptedBranch.indexImpacts(earlierChanges), maxTargetCount);
+        String reason = impact.reason();
+        if (reason == null
+                && stack.ancestors().stream()
+                        .anyMatch(ancestor -> ancestor.spec().affectsAllTargets())) {
+            reason = "it inherits the targets of its parent " + stack.findParentId();
+        }
+        FetchedBranch.Commit first = stack.ownCommits().stream()
+                .filter(commit -> commit.parents().size() == 1)
+                .findFirst()
+                .orElse(branch.tip());
+        ChangeSpec spec = new ChangeSpec(
+                id,
+                truncateText(first.author(), MAX_AUTHOR_CODE_POINTS),
+                truncateText(first.subject(), MAX_TITLE_CODE_POINTS),
+                impact.targets(),
+                diff == null ? 0 : diff.getChangedLineCount(),
+                stack.findParentId());
+        List<String> ownCommits =
+                stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
+        return new AcceptedBranch(
+                spec, stack.change(), new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit()));
+    }
+
+    private static String truncateText(String text, int maxCodePoints) {
+        return text.codePointCount(0, text.length()) <= maxCodePoints
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, maxCodePoints));
+    }
+}

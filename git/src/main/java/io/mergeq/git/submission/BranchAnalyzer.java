@@ -1,0 +1,68 @@
+package io.mergeq.git.submission;
+
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.FailureReason;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitException;
+import io.mergeq.git.targets.DiffAnalysis;
+import io.mergeq.git.targets.TargetAnalyzer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Does the slow part of a submission: the trial merge, the loading of target graphs, and the pin. */
+final class BranchAnalyzer {
+    private final ChangeApplier applier;
+    private final TargetAnalyzer targets;
+    private final CommitPins pins;
+
+    BranchAnalyzer(ChangeApplier applier, TargetAnalyzer targets, CommitPins pins) {
+        this.applier = applier;
+        this.targets = targets;
+        this.pins = pins;
+    }
+
+    /**
+     * Analyzes the diff that the branch adds to the mainline and its ancestors.
+     *
+     * @param mainlineChanges changes that are on the fetched mainline, although the queue may not have recorded that yet
+     */
+    AnalyzedBranch analyzeBranch(
+            ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges, long expiresAtMs)
+            throws GitException {
+        if (stack.ownCommits().isEmpty()) {
+            String location = stack.findParentId() == null
+                    ? "has already landed"
+                    : "is already in pending change " + stack.findParentId();
+            return AnalyzedBranch.forFailure(
+                    id, branch, stack, FailureReason.EMPTY_DIFF, "empty diff: every commit of the branch " + location);
+        }
+        List<BuildRequest.TreeChange> changes = new ArrayList<>();
+        stack.ancestors().stream()
+                .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
+                .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
+        changes.add(createTreeChange(id, stack.change()));
+        ApplyResult result = applier.applyChanges(branch.mainlineCommit(), changes, 0);
+        ApplyResult.Failure failure = result.failure();
+        if (failure != null && failure.change().equals(id)) {
+            return AnalyzedBranch.forFailure(id, branch, stack, failure.reason(), failure.message());
+        }
+        if (failure != null) {
+            return AnalyzedBranch.forFailure(
+                    id,
+                    branch,
+                    stack,
+                    failure.reason(),
+                    "stack ancestor " + failure.change() + " does not apply to the mainline: " + failure.message());
+        }
+        DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
+        return new AnalyzedBranch(id, branch, stack, diff, pins.createPin(branch, expiresAtMs), null);
+    }
+
+    private static BuildRequest.TreeChange createTreeChange(ChangeId id, GitChange change) {
+        return new BuildRequest.TreeChange(id, change.toPayload());
+    }
+}

@@ -1,0 +1,170 @@
+package io.mergeq.git.submission;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import io.mergeq.core.ChangeId;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches branches, and reads their commits and those of the mainline. */
+final class BranchReader {
+    private static final int MAX_COMMIT_COUNT = 5_000;
+    private static final String BRANCH_PREFIX = "refs/heads/";
+    private static final String INCOMING_PREFIX = "refs/mergeq/incoming/";
+    private static final int COMMIT_FIELD_COUNT = 5;
+
+    private final Mirror mirror;
+    private final Git git;
+
+    /** Concurrent fetches write distinct local refs. Reusing the indexes bounds the number of those refs. */
+    private final BitSet usedRefIndexes = new BitSet();
+
+    /**
+     * A commit of the mainline.
+     *
+     * @param change the id in its trailer; null for a direct push
+     */
+    record MainlineCommit(String authorTime, @Nullable ChangeId change) {}
+
+    BranchReader(Mirror mirror) {
+        this.mirror = mirror;
+        this.git = mirror.getGit();
+    }
+
+    /** Returns the one name under which {@code ref} is stored: a branch's short name, unless that is ambiguous. */
+    static String normalizeRef(String ref) {
+        return ref.startsWith(BRANCH_PREFIX) && !ref.startsWith(BRANCH_PREFIX + "refs/")
+                ? ref.substring(BRANCH_PREFIX.length())
+                : ref;
+    }
+
+    FetchedBranch fetchBranch(String name) throws IOException {
+        List<String> tips = fetchTips(name);
+        String tip = tips.get(0);
+        String mainline = tips.get(1);
+        GitResult mergeBases = git.runUnchecked("", List.of("merge-base", "--all", tip, mainline));
+        if (mergeBases.exitStatus() == 1) {
+            throw new InvalidBranchException(name, "has no commit in common with the mainline");
+        }
+        List<FetchedBranch.Commit> commits = readCommits(mainline + ".." + tip, MAX_COMMIT_COUNT + 1);
+        if (commits.size() > MAX_COMMIT_COUNT) {
+            throw new InvalidBranchException(
+                    name, "has more than " + MAX_COMMIT_COUNT + " commits that are not on the mainline");
+        }
+        return new FetchedBranch(
+                name,
+                commits.isEmpty() ? readCommits(tip, 1).get(0) : commits.get(commits.size() - 1),
+                mainline,
+                mergeBases.requireSuccess().output().lines().toList(),
+                commits);
+    }
+
+    /** Returns the commits that {@code tip} reaches and {@code excludedCommit} does not. */
+    List<MainlineCommit> readMainlineCommits(String excludedCommit, String tip) throws GitException {
+        if (excludedCommit.equals(tip)) {
+            return List.of();
+        }
+        return git.runCommand("log", "-z", "--format=%at%n%B", excludedCommit + ".." + tip).splitFields().stream()
+                .map(BranchReader::parseMainlineCommit)
+                .toList();
+    }
+
+    /** Returns where the branch first left the mainline. That precedes its merge base if it has merged the mainline since. */
+    String findForkPoint(FetchedBranch branch) throws GitException {
+        Set<String> commitIds = branch.collectCommitIds();
+        List<String> boundary = branch.commits().stream()
+                .flatMap(commit -> commit.parents().stream())
+                .filter(id -> !commitIds.contains(id))
+                .distinct()
+                .toList();
+        String forkPoint = boundary.size() < 2
+                ? ""
+                : git.runUnchecked(
+                                "",
+                                Stream.concat(Stream.of("merge-base", "--octopus"), boundary.stream())
+                                        .toList())
+                        .getFirstLine();
+        return forkPoint.isEmpty() ? branch.mergeBases().get(0) : forkPoint;
+    }
+
+    private static MainlineCommit parseMainlineCommit(String text) {
+        List<String> lines = text.lines().toList();
+        String trailer = lines.get(lines.size() - 1);
+        String prefix = SquashedMessage.CHANGE_ID_PREFIX;
+        return new MainlineCommit(
+                lines.get(0), trailer.startsWith(prefix) ? new ChangeId(trailer.substring(prefix.length())) : null);
+    }
+
+    private List<String> fetchTips(String name) throws IOException {
+        String fullName = name.startsWith("refs/") ? name : BRANCH_PREFIX + name;
+        int index = acquireRefIndex();
+        try {
+            String branchRef = INCOMING_PREFIX + index + "-branch";
+            String mainlineRef = INCOMING_PREFIX + index + "-mainline";
+            Files.deleteIfExists(mirror.getDirectory().resolve(branchRef + ".lock"));
+            Files.deleteIfExists(mirror.getDirectory().resolve(mainlineRef + ".lock"));
+            GitResult fetch = mirror.getRemoteGit()
+                    .runUnchecked(
+                            "+" + fullName + ":" + branchRef + "\n+HEAD:" + mainlineRef + "\n",
+                            List.of(
+                                    "fetch",
+                                    "--quiet",
+                                    "--no-write-fetch-head",
+                                    "--no-auto-maintenance",
+                                    "--no-show-forced-updates",
+                                    "--stdin",
+                                    Mirror.REMOTE));
+            if (fetch.errorOutput().contains("couldn't find remote ref refs/")) {
+                throw new InvalidBranchException(name, "does not exist in the repository; push it first");
+            }
+            fetch.requireSuccess();
+            GitResult tips = git.runUnchecked("", List.of("rev-parse", branchRef + "^{commit}", mainlineRef));
+            if (tips.errorOutput().contains("expected commit type")) {
+                throw new InvalidBranchException(name, "does not name a commit");
+            }
+            return tips.requireSuccess().output().lines().toList();
+        } finally {
+            releaseRefIndex(index);
+        }
+    }
+
+    private List<FetchedBranch.Commit> readCommits(String range, int maxCount) throws GitException {
+        List<String> fields = git.runCommand(
+                        "log",
+                        "-z",
+                        "--topo-order",
+                        "--reverse",
+                        "--max-count=" + maxCount,
+                        "--format=%H%x00%P%x00%an <%ae>%x00%at%x00%s",
+                        range)
+                .splitFields();
+        return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
+                .map(row -> new FetchedBranch.Commit(
+                        row.get(0),
+                        Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1)),
+                        row.get(2),
+                        row.get(3),
+                        row.get(4)))
+                .toList();
+    }
+
+    private synchronized int acquireRefIndex() {
+        int index = usedRefIndexes.nextClearBit(0);
+        usedRefIndexes.set(index);
+        return index;
+    }
+
+    private synchronized void releaseRefIndex(int index) {
+        usedRefIndexes.clear(index);
+    }
+}

@@ -1,0 +1,162 @@
+package io.mergeq.git.submission;
+
+import io.mergeq.core.BranchSubmission;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.Submission;
+import io.mergeq.core.UndecidedChanges;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.targets.TargetAnalyzer;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+
+/**
+ * Turns branches into changes, on any coordinator. It is thread-safe, and blocks on git and on the queue.
+ *
+ * <p>Concurrency control is optimistic. The state machine refuses a submission if a change was accepted or the mainline
+ * moved after the queue was read. Usually only the in-memory computation of targets is then repeated. The git work starts
+ * again after a direct push, or if the branch now relates differently to the accepted changes.
+ */
+public final class BranchSubmitter {
+    private static final int MAX_ANALYSES = 5;
+    private static final int MAX_COMMANDS_PER_ANALYSIS = 200;
+    private static final Duration MIN_PIN_LIFETIME = Duration.ofMinutes(10);
+
+    private final Mirror mirror;
+    private final SubmissionQueue queue;
+    private final BranchReader reader;
+    private final BranchAnalyzer analyzer;
+    private final int maxTargetCount;
+    private final long pinLifetimeMs;
+    private final Clock clock;
+
+    /** Keeps the submissions of this coordinator from invalidating one another. */
+    private final ReentrantLock commitLock = new ReentrantLock(true);
+
+    public BranchSubmitter(
+            Mirror mirror,
+            TargetAnalyzer targets,
+            SubmissionQueue queue,
+            int maxTargetCount,
+            Duration targetTimeout,
+            Clock clock) {
+        this.mirror = mirror;
+        this.queue = queue;
+        this.reader = new BranchReader(mirror);
+        this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
+        this.maxTargetCount = maxTargetCount;
+        // Each of two graphs may wait for the checkout and then run the target command.
+        this.pinLifetimeMs =
+                MIN_PIN_LIFETIME.plus(targetTimeout.multipliedBy(4)).toMillis();
+        this.clock = clock;
+    }
+
+    /**
+     * Returns once the commit is pinned and a quorum has the change.
+     *
+     * @throws IOException if the repository is unavailable; the request may be repeated
+     */
+    public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
+        for (int count = 0; count < MAX_ANALYSES; count++) {
+            UndecidedChanges state = queue.readUndecidedChanges();
+            Optional<Submission> existing = findSubmission(request.id(), state);
+            if (existing.isPresent()) {
+                return existing.get().contentDigest().equals(request.computeDigest())
+                        ? new SubmissionResult.Accepted(request.id())
+                        : new SubmissionResult.Rejected(new Rejection(
+                                Rejection.Reason.CONFLICTING_CONTENT,
+                                "id " + request.id() + " was already submitted with a different ref"));
+            }
+            Optional<SubmissionResult> result = analyzeAndCommit(request, state);
+            if (result.isPresent()) {
+                return result.get();
+            }
+        }
+        return new SubmissionResult.Rejected(new Rejection(
+                Rejection.Reason.STALE_ANALYSIS,
+                "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses"));
+    }
+
+    private Optional<Submission> findSubmission(ChangeId id, UndecidedChanges state) {
+        return state.submissions().stream()
+                .filter(submission -> submission.spec().id().equals(id))
+                .findFirst()
+                .or(() -> Optional.ofNullable(queue.findFinalChange(id)).map(FinalChange::toSubmission));
+    }
+
+    /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
+    private Optional<SubmissionResult> analyzeAndCommit(BranchRequest request, UndecidedChanges state)
+            throws IOException {
+        String queueMainline = requireMainline(state);
+        mirror.fetchCommits(List.of(queueMainline));
+        FetchedBranch branch = reader.fetchBranch(request.ref());
+        LandedChanges landed = new LandedChanges(mirror, reader, queue, branch, queueMainline);
+        BranchStack stack =
+                BranchStack.computeStack(branch, AcceptedBranch.fromSubmissions(state.submissions()), landed);
+        AcceptedBranch previous = stack.previous();
+        if (previous != null && previous.change().commit().equals(branch.tip().id())) {
+            return Optional.of(new SubmissionResult.Accepted(previous.getId()));
+        }
+        // The queue's time stands still while it is idle.
+        long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
+        AnalyzedBranch analyzed =
+                analyzer.analyzeBranch(request.id(), branch, stack, landed.getFetchedIds(), expiresAtMs);
+        commitLock.lock();
+        try {
+            return commitChange(request, analyzed, landed, expiresAtMs);
+        } finally {
+            commitLock.unlock();
+        }
+    }
+
+    private Optional<SubmissionResult> commitChange(
+            BranchRequest request, AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) throws IOException {
+        for (int count = 0; count < MAX_COMMANDS_PER_ANALYSIS; count++) {
+            UndecidedChanges state = queue.readUndecidedChanges();
+            List<AcceptedBranch> pending = AcceptedBranch.fromSubmissions(state.submissions());
+            if (state.timeMs() >= expiresAtMs
+                    || !landed.advanceMainline(requireMainline(state))
+                    || !analyzed.stack().isEquivalent(BranchStack.computeStack(analyzed.branch(), pending, landed))) {
+                break;
+            }
+            ChangeId previousId = analyzed.stack().findPreviousId();
+            AcceptedBranch change = analyzed.createChange(
+                    Stream.concat(pending.stream(), landed.getLaterChanges().stream())
+                            .filter(other -> !other.getId().equals(previousId))
+                            .toList(),
+                    maxTargetCount);
+            Submission submission =
+                    new Submission(change.spec(), change.toPayload(), request.submitter(), request.computeDigest());
+            Optional<Rejection> rejection = queue.executeCommand(new Command.SubmitBranch(new BranchSubmission(
+                    submission,
+                    state.nextSequence(),
+                    requireMainline(state),
+                    expiresAtMs,
+                    previousId,
+                    request.administrator(),
+                    analyzed.failure())));
+            if (rejection.isEmpty()) {
+                return Optional.of(new SubmissionResult.Accepted(request.id()));
+            }
+            if (rejection.get().reason() != Rejection.Reason.STALE_ANALYSIS) {
+                return Optional.of(new SubmissionResult.Rejected(rejection.get()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static String requireMainline(UndecidedChanges state) throws IOException {
+        if (state.mainlineCommit() == null) {
+            throw new IOException("the leader has not read the mainline yet");
+        }
+        return state.mainlineCommit();
+    }
+}

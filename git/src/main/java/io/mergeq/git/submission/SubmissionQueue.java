@@ -1,0 +1,25 @@
+package io.mergeq.git.submission;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.UndecidedChanges;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated queue, as branch submission uses it. Methods block, and throw an unchecked exception without a quorum. */
+public interface SubmissionQueue {
+    /** Reads linearizably. */
+    UndecidedChanges readUndecidedChanges();
+
+    /** Finds any change that was final at the latest {@link #readUndecidedChanges}. */
+    @Nullable
+    FinalChange findFinalChange(ChangeId id);
+
+    /** Returns up to {@code limit} of the most recently resolved changes. */
+    List<FinalChange> listRecentFinalChanges(int limit);
+
+    Optional<Rejection> executeCommand(Command command);
+}

@@ -1,0 +1,132 @@
+package io.mergeq.git.targets;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.io.MoreFiles;
+import io.mergeq.config.Values;
+import io.mergeq.git.Git;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+
+/**
+ * Runs the target command in a checkout, one run at a time. Every run uses the same directory, so that only the files
+ * that differ are rewritten and a build tool's server keeps its caches.
+ */
+final class CommandGraphSource implements GraphSource {
+    private static final int MAX_CACHED_GRAPHS = 4;
+    private static final int MAX_ERROR_BYTES = 1_000;
+
+    private final Git git;
+    private final String command;
+    private final Duration timeout;
+    private final Path checkoutDirectory;
+    private final Path outputFile;
+    private final Path errorFile;
+    private final ReentrantLock checkoutLock = new ReentrantLock(true);
+    private final Cache<String, TargetGraph> graphsByTree =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_GRAPHS).build();
+
+    CommandGraphSource(Git git, Path directory, String command, Duration timeout) {
+        this.git = git;
+        this.command = command;
+        this.timeout = timeout;
+        this.checkoutDirectory = directory.resolve("checkout");
+        this.outputFile = directory.resolve("stdout");
+        this.errorFile = directory.resolve("stderr");
+    }
+
+    @Override
+    public TargetGraph loadGraph(String commit) throws IOException {
+        String tree =
+                git.runCommand("rev-parse", "--verify", commit + "^{tree}").getFirstLine();
+        TargetGraph graph = graphsByTree.getIfPresent(tree);
+        try {
+            return graph == null ? computeGraph(tree) : graph;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the target command was interrupted", e);
+        }
+    }
+
+    @Override
+    public String getName() {
+        return "the target command's output";
+    }
+
+    private TargetGraph computeGraph(String tree) throws IOException, InterruptedException {
+        if (!checkoutLock.tryLock(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+            throw new IOException(
+                    "the target command was busy with other commits for " + Values.formatDuration(timeout));
+        }
+        try {
+            TargetGraph graph = graphsByTree.getIfPresent(tree);
+            if (graph == null) {
+                checkOutTree(tree);
+                graph = GraphParser.parseGraph(getName(), runCommand());
+                graphsByTree.put(tree, graph);
+            }
+            return graph;
+        } finally {
+            checkoutLock.unlock();
+        }
+    }
+
+    private void checkOutTree(String tree) throws IOException {
+        Files.createDirectories(checkoutDirectory);
+        Files.deleteIfExists(checkoutDirectory.resolveSibling("index.lock"));
+        Git checkout = git.withVariable("GIT_DIR", ".")
+                .withVariable("GIT_WORK_TREE", checkoutDirectory.toString())
+                .withVariable(
+                        "GIT_INDEX_FILE",
+                        checkoutDirectory.resolveSibling("index").toString());
+        checkout.runCommand("read-tree", "--reset", "-u", tree);
+        checkout.runCommand("clean", "-ffdxq");
+    }
+
+    private String runCommand() throws IOException, InterruptedException {
+        // A process left by an earlier run may still write to the old files.
+        Files.deleteIfExists(outputFile);
+        Files.deleteIfExists(errorFile);
+        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command)
+                .directory(checkoutDirectory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .redirectError(errorFile.toFile());
+        builder.environment()
+                .keySet()
+                .removeIf(name -> name.startsWith("MERGEQ_") || name.startsWith("GIT_") || name.startsWith("SSH_"));
+        builder.environment().put("GIT_CEILING_DIRECTORIES", String.valueOf(checkoutDirectory.getParent()));
+        Process process = builder.start();
+        try {
+            process.getOutputStream().close();
+            if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+                throw new IOException("the target command exceeded its timeout of " + Values.formatDuration(timeout));
+            }
+        } finally {
+            if (process.isAlive()) {
+                Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                        .toList()
+                        .forEach(ProcessHandle::destroyForcibly);
+            }
+        }
+        if (process.exitValue() != 0) {
+            throw new IOException(
+                    "the target command exited with status " + process.exitValue() + ": " + readErrorTail());
+        }
+        GraphParser.checkSize(getName(), Files.size(outputFile));
+        return new String(Files.readAllBytes(outputFile), StandardCharsets.UTF_8);
+    }
+
+    private String readErrorTail() throws IOException {
+        return MoreFiles.asByteSource(errorFile)
+                .slice(Math.max(0, Files.size(errorFile) - MAX_ERROR_BYTES), MAX_ERROR_BYTES)
+                .asCharSource(StandardCharsets.UTF_8)
+                .read()
+                .strip();
+    }
+}

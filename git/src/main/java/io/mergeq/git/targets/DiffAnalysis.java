@@ -1,0 +1,116 @@
+package io.mergeq.git.targets;
+
+import io.mergeq.core.ChangeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One diff with the graphs before and after it. Its methods do no I/O, so they are cheap to repeat when the queue changes. */
+public final class DiffAnalysis {
+    /** The most paths and dependencies that are stored with one change. */
+    private static final int MAX_NEW_INPUTS = 2_000;
+
+    private final TreeDiff diff;
+    private final TargetGraph before;
+    private final TargetGraph after;
+    private final String sourceName;
+    private final @Nullable String failure;
+    private final List<String> redefinedTargets;
+    private final List<Target> newInputs;
+
+    /** Creates an analysis. {@code failure} says why the graphs could not be loaded. */
+    DiffAnalysis(TreeDiff diff, TargetGraph before, TargetGraph after, String sourceName, @Nullable String failure) {
+        this.diff = diff;
+        this.before = before;
+        this.after = after;
+        this.sourceName = sourceName;
+        this.failure = failure;
+        List<Target> definitions = new ArrayList<>(after.findDifferentTargets(before));
+        redefinedTargets = Stream.concat(definitions.stream(), before.findDifferentTargets(after).stream())
+                .map(Target::name)
+                .toList();
+        // Git applies another change's edit of the old path to the new path.
+        diff.oldPathsByNewPath()
+                .forEach((newPath, oldPath) -> after.findOwners(newPath)
+                        .forEach(owner -> definitions.add(
+                                new Target(owner, List.of(), List.copyOf(before.findOwners(oldPath))))));
+        newInputs = definitions.stream()
+                .distinct()
+                .map(before::findNewInputs)
+                .filter(target -> target.countInputs() > 0)
+                .toList();
+    }
+
+    public int getChangedLineCount() {
+        return diff.lineCount();
+    }
+
+    /**
+     * Returns the targets of a change that is accepted after those in {@code pendingImpacts}. It shares a target with each
+     * pending change that it conflicts with on the union of all their graphs.
+     *
+     * <p>An accepted change's targets are fixed, so they omit what it reaches through edges that were added later. If a
+     * conflict exists only through such an edge, the result includes one target that the pending change edits.
+     */
+    public TargetImpact computeImpact(Map<ChangeId, TargetImpact> pendingImpacts, int maxTargetCount) {
+        if (failure != null) {
+            return TargetImpact.forAllTargets("target analysis failed: " + failure, GraphEdit.UNKNOWN);
+        }
+        if (newInputs.stream().mapToInt(Target::countInputs).sum() > MAX_NEW_INPUTS) {
+            return TargetImpact.forAllTargets(
+                    "it adds more than " + MAX_NEW_INPUTS + " paths and dependencies to the target graph",
+                    GraphEdit.UNKNOWN);
+        }
+        return findUnknownImpact(pendingImpacts)
+                .map(this::createGlobalImpact)
+                .orElseGet(() -> computeKnownImpact(pendingImpacts.values(), maxTargetCount));
+    }
+
+    private Optional<String> findUnknownImpact(Map<ChangeId, TargetImpact> pendingImpacts) {
+        if (before.isEmpty() || after.isEmpty()) {
+            return Optional.of((before.isEmpty() ? "the mainline has no " : "it deletes ") + sourceName);
+        }
+        return diff.paths().stream()
+                .filter(path -> before.findOwners(path).isEmpty()
+                        && after.findOwners(path).isEmpty())
+                .findFirst()
+                .map(path -> "no target in " + sourceName + " has the path '" + path + "'")
+                .or(() -> pendingImpacts.entrySet().stream()
+                        .filter(entry -> entry.getValue().edit().unknown())
+                        .findFirst()
+                        .map(entry -> "the target graph of pending change " + entry.getKey() + " is unknown"));
+    }
+
+    private TargetImpact computeKnownImpact(Collection<TargetImpact> pendingImpacts, int maxTargetCount) {
+        TargetGraph pendingInputs = new TargetGraph(pendingImpacts.stream()
+                .flatMap(impact -> impact.edit().newInputs().stream())
+                .toList());
+        GraphUnion union = new GraphUnion(Stream.of(before, after, new TargetGraph(newInputs), pendingInputs)
+                .distinct()
+                .toList());
+        Set<String> edited = union.findOwners(diff.paths());
+        edited.addAll(redefinedTargets);
+        Set<String> targets = union.findTransitiveDependents(edited);
+        Set<String> inputs = union.findTransitiveDependencies(targets);
+        for (TargetImpact pending : pendingImpacts) {
+            pending.edit().editedTargets().stream()
+                    .filter(inputs::contains)
+                    .findFirst()
+                    .filter(unused -> pending.targets().stream().noneMatch(targets::contains))
+                    .ifPresent(targets::add);
+        }
+        if (targets.size() > maxTargetCount) {
+            return createGlobalImpact("it affects " + targets.size() + " targets, and the limit is " + maxTargetCount);
+        }
+        return new TargetImpact(List.copyOf(targets), null, new GraphEdit(List.copyOf(edited), newInputs, false));
+    }
+
+    private TargetImpact createGlobalImpact(String reason) {
+        return TargetImpact.forAllTargets(reason, new GraphEdit(List.of(), newInputs, false));
+    }
+}

@@ -1,0 +1,21 @@
+package io.mergeq.git.targets;
+
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * A node of the build graph.
+ *
+ * @param paths the files and directories that the target reads, relative to the repository's root, which is {@code ""}
+ * @param dependencies the names of the targets that it depends on directly
+ */
+public record Target(String name, List<String> paths, List<String> dependencies) {
+    public Target {
+        paths = List.copyOf(new TreeSet<>(paths));
+        dependencies = List.copyOf(new TreeSet<>(dependencies));
+    }
+
+    int countInputs() {
+        return paths.size() + dependencies.size();
+    }
+}

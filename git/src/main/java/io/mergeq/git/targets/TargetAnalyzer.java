@@ -1,0 +1,68 @@
+package io.mergeq.git.targets;
+
+import io.mergeq.config.ConfigException;
+import io.mergeq.config.Limits;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.core.Submission;
+import io.mergeq.git.Git;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.submission.AcceptedBranch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds affected targets. It is thread-safe and blocks. A failure yields all targets instead of an exception. */
+public final class TargetAnalyzer {
+    public static final String TARGETS_FILE = ".mergeq/targets.yaml";
+
+    private static final Logger LOG = LoggerFactory.getLogger(TargetAnalyzer.class);
+
+    private final Git git;
+    private final GraphSource source;
+
+    private TargetAnalyzer(Git git, GraphSource source) {
+        this.git = git;
+        this.source = source;
+    }
+
+    /** Creates the only analyzer of {@code mirror}. A target command runs in a directory beside the mirror's. */
+    public static TargetAnalyzer create(Mirror mirror, RepositoryConfig config) {
+        Git git = mirror.getGit();
+        Path directory = Path.of(mirror.getDirectory() + "-targets");
+        return new TargetAnalyzer(
+                git,
+                config.targetCommand()
+                        .<GraphSource>map(
+                                command -> new CommandGraphSource(git, directory, command, config.targetTimeout()))
+                        .orElseGet(() -> new FileGraphSource(git)));
+    }
+
+    /** Reads the diff and the graphs of two commits that are in the mirror. */
+    public DiffAnalysis analyzeDiff(String oldCommit, String newCommit) {
+        TreeDiff diff = TreeDiff.EMPTY;
+        try {
+            diff = TreeDiff.readDiff(git, oldCommit, newCommit);
+            return new DiffAnalysis(
+                    diff, source.loadGraph(oldCommit), source.loadGraph(newCommit), source.getName(), null);
+        } catch (IOException | ConfigException e) {
+            LOG.warn("Target analysis of {}..{} failed: {}", oldCommit, newCommit, e.getMessage());
+            return new DiffAnalysis(
+                    diff, TargetGraph.EMPTY, TargetGraph.EMPTY, source.getName(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * Returns the impact of moving the mainline between two commits that are in the mirror. It shares a target with each
+     * element of {@code undecidedChanges} whose builds it affects.
+     */
+    public TargetImpact analyzeRange(String oldCommit, String newCommit, List<Submission> undecidedChanges) {
+        return analyzeDiff(oldCommit, newCommit)
+                .computeImpact(
+                        AcceptedBranch.indexImpacts(undecidedChanges.stream()
+                                .map(AcceptedBranch::fromSubmission)
+                                .toList()),
+                        Limits.DEFAULT.maxTargetsPerChange());
+    }
+}

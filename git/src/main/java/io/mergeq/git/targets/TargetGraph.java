@@ -1,0 +1,83 @@
+package io.mergeq.git.targets;
+
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** An immutable index of targets. Several definitions of one name count as their union. */
+final class TargetGraph {
+    static final TargetGraph EMPTY = new TargetGraph(List.of());
+
+    private final Set<Target> targets;
+    private final NavigableMap<String, Set<String>> ownersByPath = new TreeMap<>();
+    private final Map<String, Set<String>> dependencies = new HashMap<>();
+    private final Map<String, Set<String>> dependents = new HashMap<>();
+
+    TargetGraph(Collection<Target> targets) {
+        this.targets = new LinkedHashSet<>(targets);
+        for (Target target : targets) {
+            target.paths().forEach(path -> addEntry(ownersByPath, path, target.name()));
+            for (String dependency : target.dependencies()) {
+                addEntry(dependencies, target.name(), dependency);
+                addEntry(dependents, dependency, target.name());
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return targets.isEmpty();
+    }
+
+    Set<String> getDependencies(String name) {
+        return dependencies.getOrDefault(name, Set.of());
+    }
+
+    Set<String> getDependents(String name) {
+        return dependents.getOrDefault(name, Set.of());
+    }
+
+    /** Returns the targets that list {@code path} or a directory that contains it. */
+    Set<String> findOwners(String path) {
+        Set<String> owners = new HashSet<>(ownersByPath.getOrDefault("", Set.of()));
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+            owners.addAll(ownersByPath.getOrDefault(path.substring(0, end), Set.of()));
+        }
+        return owners;
+    }
+
+    /** Returns the definitions of this graph that {@code other} lacks or defines differently. */
+    List<Target> findDifferentTargets(TargetGraph other) {
+        return other == this ? List.of() : List.copyOf(Sets.difference(targets, other.targets));
+    }
+
+    /**
+     * Returns the inputs of {@code target} that this graph lacks. A new path also counts as a dependency on its owners in
+     * this graph, because a change that was analyzed on this graph is known only by those owners.
+     */
+    Target findNewInputs(Target target) {
+        String name = target.name();
+        List<String> newPaths = target.paths().stream()
+                .filter(path -> !findOwners(path).contains(name))
+                .toList();
+        Set<String> newDependencies = new HashSet<>(target.dependencies());
+        for (String path : newPaths) {
+            newDependencies.addAll(findOwners(path));
+            String prefix = path.isEmpty() ? "" : path + "/";
+            ownersByPath.subMap(prefix, prefix + Character.MAX_VALUE).values().forEach(newDependencies::addAll);
+        }
+        newDependencies.removeAll(getDependencies(name));
+        newDependencies.remove(name);
+        return new Target(name, newPaths, List.copyOf(newDependencies));
+    }
+
+    private static void addEntry(Map<String, Set<String>> index, String key, String name) {
+        index.computeIfAbsent(key, unused -> new HashSet<>(2)).add(name);
+    }
+}

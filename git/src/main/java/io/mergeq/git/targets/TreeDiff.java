@@ -1,0 +1,52 @@
+package io.mergeq.git.targets;
+
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The difference between the trees of two commits.
+ *
+ * @param paths every added, modified or deleted path, and both paths of a rename
+ * @param oldPathsByNewPath the renames
+ * @param lineCount added plus deleted lines; a binary file has none
+ */
+record TreeDiff(List<String> paths, Map<String, String> oldPathsByNewPath, int lineCount) {
+    static final TreeDiff EMPTY = new TreeDiff(List.of(), Map.of(), 0);
+
+    static TreeDiff readDiff(Git git, String oldCommit, String newCommit) throws GitException {
+        Iterator<String> fields = git.runCommand(
+                        "diff-tree",
+                        "-r",
+                        "-z",
+                        "--numstat",
+                        "--find-renames",
+                        "--ignore-submodules=none",
+                        oldCommit,
+                        newCommit)
+                .splitFields()
+                .iterator();
+        List<String> paths = new ArrayList<>();
+        Map<String, String> renames = new LinkedHashMap<>();
+        long lineCount = 0;
+        while (fields.hasNext()) {
+            String[] columns = fields.next().split("\t", 3);
+            if (!columns[0].equals("-")) {
+                lineCount += Long.parseLong(columns[0]) + Long.parseLong(columns[1]);
+            }
+            if (columns[2].isEmpty()) {
+                String oldPath = fields.next();
+                String newPath = fields.next();
+                paths.addAll(List.of(oldPath, newPath));
+                renames.put(newPath, oldPath);
+            } else {
+                paths.add(columns[2]);
+            }
+        }
+        return new TreeDiff(paths, renames, (int) Math.min(lineCount, Integer.MAX_VALUE));
+    }
+}

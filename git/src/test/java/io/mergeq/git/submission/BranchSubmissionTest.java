@@ -1,0 +1,218 @@
+package io.mergeq.git.submission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.Verdict;
+import io.mergeq.git.CommitWriter;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BranchSubmissionTest {
+    private final TestQueue queue;
+    private final TestRemote remote;
+
+    BranchSubmissionTest(@TempDir Path directory) throws IOException {
+        queue = new TestQueue(directory);
+        remote = queue.remote;
+    }
+
+    @Test
+    void landsPinnedCommitAfterBranchIsDeletedAndPruned() throws IOException {
+        AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1\n2\n"));
+        remote.getRemoteGit().runCommand("branch", "-D", "a");
+        remote.getRemoteGit().runCommand("gc", "--prune=now");
+
+        assertThat(change.spec())
+                .isEqualTo(new ChangeSpec(new ChangeId("a"), TestRemote.AUTHOR, "Change a", List.of("*"), 2, null));
+        assertThat(change.analysis().allTargetsReason()).isEqualTo("the mainline has no .mergeq/targets.yaml");
+        assertThat(queue.landChange("a")).containsExactly("a");
+    }
+
+    @Test
+    void acknowledgesRetryOnAnotherCoordinatorAfterBranchMovedOrWasDeleted() throws IOException {
+        AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
+        SubmissionResult accepted = new SubmissionResult.Accepted(change.getId());
+        remote.createBranch("a", Map.of("a", "2"));
+
+        assertThat(queue.createSubmitter("other").submitBranch(TestQueue.createRequest("a", "refs/heads/a")))
+                .isEqualTo(accepted);
+        queue.landChange("a");
+        remote.getRemoteGit().runCommand("branch", "-D", "a");
+        assertThat(queue.submitRef("a", "a")).isEqualTo(accepted);
+        assertThat(remote.readMainlineFile("a")).isEqualTo("1");
+        assertRejected(queue.submitRef("a", "b"), Rejection.Reason.CONFLICTING_CONTENT);
+    }
+
+    @Test
+    void returnsPendingChangeForSameBranchAndCommit() throws IOException {
+        AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
+
+        assertThat(queue.submitRef("again", "a")).isEqualTo(new SubmissionResult.Accepted(change.getId()));
+        assertThat(queue.readUndecidedChanges().nextSequence()).isEqualTo(1);
+    }
+
+    @Test
+    void supersedesPendingChangeOfSameBranch() throws IOException {
+        queue.submitNewBranch("a", "main", Map.of("first", "1"));
+        remote.createBranch("a", "a", Map.of("second", "2"));
+
+        assertRejected(
+                queue.submitter.submitBranch(new BranchRequest(new ChangeId("a2"), "a", "other-user", false)),
+                Rejection.Reason.PERMISSION_DENIED);
+        queue.submitRef("a2", "a");
+
+        assertThat(queue.getVerdict("a")).isEqualTo(new Verdict.Cancelled("mei", new ChangeId("a2")));
+        assertThat(queue.listDependencies("a2")).isEmpty();
+        assertThat(queue.landChange("a2")).containsExactly("first", "second");
+    }
+
+    @Test
+    void delayedSubmissionOfOlderCommitDoesNotSupersedeNewerCommit() throws IOException {
+        remote.createBranch("a", Map.of("a", "old"));
+        queue.interleavedActions.add(() -> {
+            remote.createBranch("a", Map.of("a", "new"));
+            return queue.createSubmitter("other").submitBranch(TestQueue.createRequest("newer", "a"));
+        });
+
+        assertThat(queue.submitRef("older", "a")).isEqualTo(new SubmissionResult.Accepted(new ChangeId("newer")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"branch, MERGE_CONFLICT, merge conflict in README", "mainline, EMPTY_DIFF, empty diff"})
+    void failsInapplicableChangeAndBlocksNobody(String content, FailureReason reason, String message)
+            throws IOException {
+        remote.createBranch("bad", Map.of("README", content));
+        queue.pushToMainline(Map.of("README", "mainline"));
+        queue.submitBranch("bad");
+        queue.submitNewBranch("good", "main", Map.of("a", "1"));
+
+        Verdict.Failed verdict = (Verdict.Failed) queue.getVerdict("bad");
+        assertThat(verdict.reason()).isEqualTo(reason);
+        assertThat(verdict.message()).contains(message);
+        assertThat(queue.listDependencies("good")).isEmpty();
+        assertThat(queue.listPinnedCommits()).hasSize(1);
+    }
+
+    @Test
+    void acceptsConflictWithPendingChange() throws IOException {
+        queue.submitNewBranch("a", "main", Map.of("README", "a"));
+        queue.submitNewBranch("b", "main", Map.of("README", "b"));
+
+        assertThat(queue.listDependencies("b")).containsExactly("a");
+    }
+
+    @Test
+    void failsMainlineItselfAsEmpty() throws IOException {
+        queue.submitBranch("main");
+
+        assertThat(((Verdict.Failed) queue.getVerdict("main")).reason()).isEqualTo(FailureReason.EMPTY_DIFF);
+    }
+
+    @Test
+    void refusesRefThatCannotBecomeChange() throws IOException {
+        Git git = remote.getRemoteGit();
+        String tree = remote.resolveRevision("main^{tree}");
+        git.runCommand(
+                "update-ref",
+                "refs/heads/unrelated",
+                new CommitWriter(git).writeInternalCommit(tree, List.of(), "root"));
+        git.runCommand("update-ref", "refs/tags/tree", tree);
+        remote.createBranch("a", Map.of("a", "1"));
+        remote.installHook("pre-receive", "echo no custom refs >&2; exit 1");
+
+        Map.of(
+                        "missing",
+                        "does not exist",
+                        "unrelated",
+                        "no commit in common",
+                        "refs/tags/tree",
+                        "does not name a commit",
+                        "a",
+                        "no custom refs")
+                .forEach((ref, message) -> assertThatThrownBy(() -> queue.submitRef("id", ref))
+                        .isInstanceOf(InvalidBranchException.class)
+                        .hasMessageContaining(message));
+        assertThat(queue.readUndecidedChanges().nextSequence()).isZero();
+    }
+
+    @Test
+    void acceptsRetryAfterRemoteOutage() throws IOException {
+        remote.createBranch("a", Map.of("a", "1"));
+        Path movedRemote = Files.move(Path.of(remote.getUrl()), Path.of(remote.getUrl() + "-moved"));
+        assertThatThrownBy(() -> queue.submitRef("a", "a")).isInstanceOf(GitException.class);
+        Files.move(movedRemote, Path.of(remote.getUrl()));
+
+        queue.submitBranch("a");
+        assertThat(queue.landChange("a")).containsExactly("a");
+    }
+
+    @Test
+    void deletesOnlyPinsThatCannotBeUsed() throws IOException {
+        CommitPins pins = new CommitPins(queue.mirror, queue);
+        queue.submitNewBranch("landed", "main", Map.of("a", "1"));
+        queue.landChange("landed");
+        String commit = remote.createBranch("pending", Map.of("b", "1")).commit();
+        queue.interleavedActions.add(() -> {
+            pins.deleteUnusedPins();
+            assertThat(queue.listPinnedCommits())
+                    .as("the pin of a submission in progress")
+                    .containsExactly(commit);
+            queue.timeMs = Duration.ofHours(1).toMillis();
+            queue.executeCommand(new Command.InitializeQueue(1));
+            pins.deleteUnusedPins();
+            assertThat(queue.listPinnedCommits()).as("the expired pin").isEmpty();
+            return commit;
+        });
+
+        queue.submitBranch("pending");
+        queue.timeMs = Duration.ofDays(1).toMillis();
+        queue.executeCommand(new Command.InitializeQueue(1));
+        pins.deleteUnusedPins();
+
+        assertThat(queue.listPinnedCommits())
+                .as("the replacement of the expired pin")
+                .containsExactly(commit);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--upload-pack=false", "功能/修复", "it's\"quoted\"$(true);`a`", "HEAD"})
+    void treatsRefNameAsData(String name) throws IOException {
+        String commit = remote.createBranch("source", Map.of("a", "1")).commit();
+        remote.getRemoteGit()
+                .runWithInput("create refs/heads/" + name + "\0" + commit + "\0", "update-ref", "-z", "--stdin");
+
+        assertThat(queue.submitBranch(name).change().commit()).isEqualTo(commit);
+        assertThat(queue.landChange(name)).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--amend 'a' \"b\" %s $(true)", "修复 🙂"})
+    void treatsMessageAsData(String subject) throws IOException {
+        remote.writeFiles(Map.of("a", "1"));
+        remote.commitAndPush("a", subject + "\n\nMergeq-Change-Id: other");
+
+        assertThat(queue.submitBranch("a").spec().title()).isEqualTo(subject);
+    }
+
+    private static void assertRejected(SubmissionResult result, Rejection.Reason reason) {
+        assertThat(((SubmissionResult.Rejected) result).rejection().reason()).isEqualTo(reason);
+    }
+}

@@ -1,0 +1,193 @@
+package io.mergeq.git.submission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import com.google.common.collect.Lists;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.InMemoryChangeHistory;
+import io.mergeq.core.LandingIntent;
+import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.MainlineUpdate;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.Transition;
+import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.Verdict;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The production state machine and submitter on a real remote. Changes land without builds. */
+final class TestQueue implements SubmissionQueue {
+    final TestRemote remote;
+    final Mirror mirror;
+    final BranchSubmitter submitter;
+
+    /** Each element runs once, between a submitter's last read of the queue and its command. */
+    final Deque<Callable<?>> interleavedActions = new ConcurrentLinkedDeque<>();
+
+    volatile long timeMs;
+
+    private final Path directory;
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+    private final List<ChangeId> finalIds = new ArrayList<>();
+
+    TestQueue(Path directory) throws IOException {
+        this.directory = directory;
+        remote = new TestRemote(directory);
+        mirror = Mirror.open(directory.resolve("leader"), remote.getUrl());
+        submitter = createSubmitter("follower");
+        observeMainline(List.of());
+    }
+
+    /** Returns the submitter of another coordinator, with an empty mirror. */
+    BranchSubmitter createSubmitter(String name) throws IOException {
+        Mirror ownMirror = Mirror.open(directory.resolve(name), remote.getUrl());
+        return new BranchSubmitter(
+                ownMirror,
+                TargetAnalyzer.create(ownMirror, RepositoryConfig.of(remote.getUrl())),
+                this,
+                1_000,
+                Duration.ZERO,
+                Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
+    }
+
+    static BranchRequest createRequest(String id, String ref) {
+        return new BranchRequest(new ChangeId(id), ref, "mei", false);
+    }
+
+    SubmissionResult submitRef(String id, String ref) throws IOException {
+        return submitter.submitBranch(createRequest(id, ref));
+    }
+
+    /** Submits {@code branch} with its name as the id. */
+    AcceptedBranch submitBranch(String branch) throws IOException {
+        assertThat(submitRef(branch, branch)).isEqualTo(new SubmissionResult.Accepted(new ChangeId(branch)));
+        return getChange(branch);
+    }
+
+    AcceptedBranch submitNewBranch(String branch, String startPoint, Map<String, String> files) throws IOException {
+        remote.createBranch(branch, startPoint, files);
+        return submitBranch(branch);
+    }
+
+    synchronized AcceptedBranch getChange(String id) {
+        return AcceptedBranch.fromSubmission(Objects.requireNonNull(machine.findSubmission(new ChangeId(id))));
+    }
+
+    synchronized List<String> listDependencies(String id) {
+        return Objects.requireNonNull(machine.getView().findPendingChange(new ChangeId(id))).getDependencies().stream()
+                .map(PendingChange::toString)
+                .toList();
+    }
+
+    Verdict getVerdict(String id) {
+        return Objects.requireNonNull(findFinalChange(new ChangeId(id)))
+                .outcome()
+                .verdict();
+    }
+
+    List<String> listPinnedCommits() throws IOException {
+        return remote.getRemoteGit()
+                .runCommand("for-each-ref", "--format=%(objectname)", CommitPins.PREFIX)
+                .output()
+                .lines()
+                .toList();
+    }
+
+    String pushToMainline(Map<String, String> files) throws IOException {
+        String commit = remote.pushToMainline(files);
+        observeMainline(List.of());
+        return commit;
+    }
+
+    /** Lands a change as one squashed commit, and returns the paths that this commit modifies. */
+    List<String> landChange(String id) throws IOException {
+        AcceptedBranch change = getChange(id);
+        ApplyResult result = new ChangeApplier(mirror)
+                .applyChanges(
+                        mirror.fetchMainline(),
+                        List.of(new BuildRequest.TreeChange(change.getId(), change.toPayload())),
+                        0);
+        assertThat(result.failure()).isNull();
+        mirror.getRemoteGit().runCommand("push", Mirror.REMOTE, result.tip() + ":refs/heads/main");
+        observeMainline(List.of(new LandingIntent.Member(change.getId(), result.tip())));
+        return remote.getRemoteGit()
+                .runCommand("diff-tree", "-r", "-z", "--name-only", "main^", "main")
+                .splitFields();
+    }
+
+    private void observeMainline(List<LandingIntent.Member> landed) throws IOException {
+        MainlineUpdate update = new MainlineUpdate(
+                readUndecidedChanges().mainlineCommit(),
+                remote.resolveRevision("main"),
+                false,
+                List.of(),
+                false,
+                landed,
+                List.of());
+        assertThat(executeCommand(new MainlineCommand.UpdateMainline(update))).isEmpty();
+    }
+
+    @Override
+    public synchronized UndecidedChanges readUndecidedChanges() {
+        return machine.getUndecidedChanges();
+    }
+
+    @Override
+    public synchronized @Nullable FinalChange findFinalChange(ChangeId id) {
+        return history.findChange(id);
+    }
+
+    @Override
+    public synchronized List<FinalChange> listRecentFinalChanges(int limit) {
+        return Lists.reverse(finalIds).stream()
+                .limit(limit)
+                .map(id -> Objects.requireNonNull(history.findChange(id)))
+                .toList();
+    }
+
+    @Override
+    public Optional<Rejection> executeCommand(Command command) {
+        Callable<?> action = interleavedActions.poll();
+        if (action != null) {
+            assertDoesNotThrow(action::call);
+        }
+        return applyCommand(command);
+    }
+
+    private synchronized Optional<Rejection> applyCommand(Command command) {
+        Transition transition = machine.applyCommand(timeMs, command);
+        for (QueueEvent event : transition.events()) {
+            if (event instanceof QueueEvent.ChangeResolved resolved) {
+                finalIds.add(resolved.outcome().spec().id());
+            }
+        }
+        return Optional.ofNullable(transition.rejection());
+    }
+}

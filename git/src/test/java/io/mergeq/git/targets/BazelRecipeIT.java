@@ -1,0 +1,141 @@
+package io.mergeq.git.targets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the scripts of {@code recipes/bazel} on a real workspace. It is skipped unless {@code bazel} is on the path. */
+class BazelRecipeIT {
+    private static final Path RECIPE_DIRECTORY = Path.of("../recipes/bazel").toAbsolutePath();
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void installBazelWrapper() throws Exception {
+        assumeTrue(runShell(directory, "command -v bazel") == 0, "bazel is not on PATH");
+        Path wrapper = Files.createDirectory(directory.resolve("bin")).resolve("bazel");
+        Files.writeString(
+                wrapper,
+                "#!/bin/sh\nexec '%s' --output_user_root='%s' --max_idle_secs=60 \"$@\"\n"
+                        .formatted(readOutput().strip(), directory.resolve("bazel")));
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+    }
+
+    @AfterEach
+    void stopBazelServers() throws Exception {
+        for (String workspace : List.of("clone", "mirror-targets/checkout")) {
+            if (Files.isDirectory(directory.resolve(workspace))) {
+                runShell(directory.resolve(workspace), "bazel shutdown");
+            }
+        }
+    }
+
+    @Test
+    void findsAffectedTargets() throws IOException {
+        TestRemote remote = createWorkspace();
+
+        remote.createBranch("source", Map.of("lib/a.txt", "edited"));
+        assertThat(analyzeBranch(remote, "source").targets()).containsExactly("//app:app", "//lib:lib");
+        remote.createBranch("addition", Map.of("tool/new file.txt", "new"));
+        assertThat(analyzeBranch(remote, "addition").targets()).containsExactly("//tool:tool");
+        remote.createBranch("build-file", Map.of("lib/BUILD", formatRule("lib", "") + "# edited\n"));
+        assertThat(analyzeBranch(remote, "build-file").targets()).containsExactly("//app:app", "//lib:lib");
+        remote.checkOutRevision("main");
+        Files.delete(remote.getCloneDirectory().resolve("lib/a.txt"));
+        remote.commitAndPush("deletion", "Delete a source file");
+        assertThat(analyzeBranch(remote, "deletion").targets()).containsExactly("//app:app", "//lib:lib");
+        remote.createBranch("edge", Map.of("tool/BUILD.bazel", formatRule("tool", "'//lib:lib'")));
+        assertThat(analyzeBranch(remote, "edge").edit().newInputs())
+                .containsExactly(new Target("//tool:tool", List.of(), List.of("//lib:lib")));
+        remote.createBranch("macro", Map.of("lib/macros.bzl", "VALUE = 1\n"));
+        assertThat(analyzeBranch(remote, "macro").reason()).contains("has the path 'lib/macros.bzl'");
+        remote.createBranch("invalid", Map.of("lib/BUILD", "unknown_rule()\n"));
+        assertThat(analyzeBranch(remote, "invalid").reason()).contains("exited with status", "unknown_rule");
+    }
+
+    @Test
+    void buildsOnlyListedTargetsThatExist() throws Exception {
+        TestRemote remote = createWorkspace();
+        remote.writeFiles(Map.of("tool/BUILD.bazel", formatRule("tool", "'missing.c'")));
+
+        assertBuildStatus("//app:app\n//deleted:deleted\n", 0);
+        assertBuildStatus("//deleted:deleted\n", 0);
+        assertBuildStatus("//tool:tool\n", 1);
+        assertBuildStatus("*\n", 1);
+        assertThat(readOutput()).contains("missing.c");
+    }
+
+    private void assertBuildStatus(String targets, int expectedStatus) throws Exception {
+        Path file = Files.writeString(directory.resolve("targets"), targets);
+        int status = runShell(
+                directory.resolve("clone"), "MERGEQ_TARGETS_FILE='" + file + "' '" + RECIPE_DIRECTORY + "/build.sh'");
+        assertThat(status).as(readOutput()).isEqualTo(expectedStatus);
+    }
+
+    private TestRemote createWorkspace() throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        remote.pushToMainline(Map.of(
+                "WORKSPACE",
+                "",
+                ".bazelrc",
+                "common --noenable_bzlmod --experimental_repository_disable_download\n",
+                "lib/BUILD",
+                formatRule("lib", ""),
+                "lib/a.txt",
+                "a",
+                "lib/b.txt",
+                "b",
+                "app/BUILD",
+                formatRule("app", "'//lib:lib'"),
+                "tool/BUILD.bazel",
+                formatRule("tool", "")));
+        return remote;
+    }
+
+    private static String formatRule(String name, String inputs) {
+        return "filegroup(name = '%s', srcs = glob(['*.txt'], allow_empty = True) + [%s], visibility = ['//visibility:public'])\n"
+                .formatted(name, inputs);
+    }
+
+    private TargetImpact analyzeBranch(TestRemote remote, String branch) throws IOException {
+        Mirror mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
+        String commit = remote.resolveRevision(branch);
+        mirror.fetchCommits(List.of(commit));
+        String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
+        return TargetAnalyzer.create(
+                        mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5)))
+                .analyzeRange(remote.resolveRevision("main"), commit, List.of());
+    }
+
+    private String addWrapperToPath(String command) {
+        return "PATH='" + directory.resolve("bin") + "':$PATH; " + command;
+    }
+
+    private int runShell(Path workingDirectory, String command) throws Exception {
+        return new ProcessBuilder("sh", "-c", addWrapperToPath(command))
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("output").toFile())
+                .start()
+                .waitFor();
+    }
+
+    private String readOutput() throws IOException {
+        return Files.readString(directory.resolve("output"));
+    }
+}

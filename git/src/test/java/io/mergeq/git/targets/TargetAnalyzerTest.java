@@ -1,0 +1,146 @@
+package io.mergeq.git.targets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.Git;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TargetAnalyzerTest {
+    private static final String GRAPH = """
+            format: mergeq-targets/1
+            targets:
+            - {name: lib, paths: [lib]}
+            - {name: app, paths: [app], dependencies: [lib]}
+            - {name: 文档, paths: ['-文 "档"']}
+            """;
+
+    private final Path directory;
+    private final TestRemote remote;
+    private final Mirror mirror;
+    private final String mainline;
+
+    TargetAnalyzerTest(@TempDir Path directory) throws IOException {
+        this.directory = directory;
+        remote = new TestRemote(directory);
+        mainline = remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, GRAPH, "lib/a", "a\n", "app/b", "b\n"));
+        mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
+    }
+
+    @Test
+    void findsTargetsOfEveryKindOfEdit() throws IOException {
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        String unusualPath = "-文 \"档\"/a\tb\nc";
+
+        assertThat(analyzeEntries(analyzer, formatEntry("100755", "a\n", "lib/a"))
+                        .targets())
+                .as("mode")
+                .containsExactly("app", "lib");
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "\0\1", "app/b"))
+                        .targets())
+                .as("binary")
+                .containsExactly("app");
+        assertThat(analyzeEntries(analyzer, formatEntry("120000", "../lib/a", "app/b"))
+                        .targets())
+                .as("symlink")
+                .containsExactly("app");
+        assertThat(analyzeEntries(analyzer, "160000 " + mainline + "\tapp/module\0")
+                        .targets())
+                .as("submodule")
+                .containsExactly("app");
+        assertThat(analyzeEntries(analyzer, formatEntry("0", "", "app/b")).targets())
+                .as("deletion")
+                .containsExactly("app");
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "1", unusualPath))
+                        .targets())
+                .as("unusual path")
+                .containsExactly("文档");
+        assertThat(analyzeEntries(analyzer, formatEntry("0", "", "app/b") + formatEntry("100644", "b\n", unusualPath))
+                        .targets())
+                .as("rename")
+                .containsExactly("app", "文档");
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "1", "Makefile")))
+                .isEqualTo(TargetImpact.forAllTargets(
+                        "no target in .mergeq/targets.yaml has the path 'Makefile'", GraphEdit.NONE));
+    }
+
+    @Test
+    void runsCommandOncePerTreeInCleanCheckout() throws IOException {
+        Path log = directory.resolve("runs");
+        TargetAnalyzer analyzer = createAnalyzer(
+                "test ! -e stale && cat app/b >>'" + log
+                        + "' && touch stale && cat .mergeq/targets.yaml && rm -r .mergeq",
+                Duration.ofMinutes(1));
+
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "c\n", "app/b"))
+                        .targets())
+                .containsExactly("app");
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "d\n", "app/b"))
+                        .targets())
+                .containsExactly("app");
+        assertThat(Files.readAllLines(log)).containsExactly("b", "c", "d");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "echo no such package >&2; exit 7, exited with status 7: no such package",
+        "echo lib, output:1: must be a mapping",
+        "true, is empty",
+        "head -c 40000000 /dev/zero, must have at most"
+    })
+    void failedCommandAffectsAllTargets(String command, String expectedReason) throws IOException {
+        TargetImpact impact =
+                analyzeEntries(createAnalyzer(command, Duration.ofMinutes(1)), formatEntry("100644", "c", "app/b"));
+
+        assertThat(impact.targets()).containsExactly("*");
+        assertThat(impact.reason()).contains(expectedReason);
+    }
+
+    @Test
+    void timeoutEndsCommandAndItsChildren() throws IOException {
+        String marker = directory.resolve("child").toString();
+        TargetImpact impact = analyzeEntries(
+                createAnalyzer("sh -c 'sleep 600; true' '" + marker + "' & wait", Duration.ofMillis(500)),
+                formatEntry("100644", "c", "app/b"));
+
+        assertThat(impact.reason()).contains("exceeded its timeout of 500ms");
+        await().until(() -> ProcessHandle.allProcesses()
+                .noneMatch(process -> process.info().commandLine().orElse("").contains(marker)));
+    }
+
+    private TargetAnalyzer createAnalyzer(String command, Duration timeout) {
+        return TargetAnalyzer.create(mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), timeout));
+    }
+
+    /** Returns one record of {@code git update-index --index-info}. Mode 0 deletes the path. */
+    private String formatEntry(String mode, String content, String path) throws IOException {
+        return mode + " "
+                + remote.getCloneGit()
+                        .runWithInput(content, "hash-object", "-w", "--stdin")
+                        .getFirstLine() + "\t" + path + "\0";
+    }
+
+    private TargetImpact analyzeEntries(TargetAnalyzer analyzer, String entries) throws IOException {
+        Git clone = remote.getCloneGit();
+        clone.runCommand("reset", mainline);
+        clone.runWithInput(entries, "update-index", "-z", "--index-info");
+        clone.runCommand("commit", "--message=Edit");
+        clone.runCommand("push", remote.getUrl(), "+HEAD:refs/heads/edit");
+        String commit = remote.resolveRevision("edit");
+        mirror.fetchCommits(List.of(commit));
+        return analyzer.analyzeRange(mainline, commit, List.of());
+    }
+}
