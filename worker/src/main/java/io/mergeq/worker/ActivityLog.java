@@ -7,6 +7,7 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
 import io.mergeq.core.SessionId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,7 +46,12 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
         ObjectNode record = createLeaseRecord("build_started", session, remainingLeaseMs)
                 .put("build", request.id().toString())
-                .put("head", request.head().id().value())
+                .put(
+                        "head",
+                        (request.changes().isEmpty()
+                                        ? ChangeId.MAINLINE
+                                        : request.head().id())
+                                .value())
                 .put("kind", formatEnum(request.kind()))
                 .put("ordinal", request.ordinal());
         ArrayNode tree = record.putArray("tree");

@@ -2,16 +2,35 @@ package io.mergeq.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildRequest;
 import io.mergeq.core.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
     @TempDir
     Path directory;
+
+    @Test
+    void activityLogRecordsAMainlineCheck(@TempDir Path logDirectory) throws IOException {
+        try (ActivityLog log = new ActivityLog(logDirectory, Clock.systemUTC())) {
+            log.recordBuildStart(
+                    new SessionId("session"),
+                    new BuildRequest(new BuildId(1), BuildKind.MAINLINE_CHECK, 0, List.of("*"), List.of(), Set.of()),
+                    0);
+        }
+
+        assertThat(Files.readString(logDirectory.resolve(ActivityLog.FILE_NAME)))
+                .contains("\"head\":\"(mainline)\"");
+    }
 
     @Test
     void rotationKeepsOnlyTheNewestFiles() throws IOException {
