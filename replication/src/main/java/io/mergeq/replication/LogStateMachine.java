@@ -24,7 +24,10 @@ public interface LogStateMachine<C> {
     /** Captures the current state. No entry is applied until this returns. */
     CapturedSnapshot captureSnapshot();
 
-    /** Replaces the state with the verified snapshot in {@code directory}, which is read-only and deleted later. */
+    /**
+     * Replaces the state with the snapshot in {@code directory}, which is read-only and deleted later. A large local snapshot
+     * is verified only after it is loaded, so its files need checksums of their own.
+     */
     void loadSnapshot(Path directory) throws IOException;
 
     /** The node can no longer take part in the cluster, and its process should exit. Called at most once. */

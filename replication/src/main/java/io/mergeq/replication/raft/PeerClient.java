@@ -23,18 +23,22 @@ final class PeerClient {
 
     private final String peerId;
     private final RaftTransportStub stub;
+    private final IncarnationTable incarnations;
     private final AtomicBoolean reachable = new AtomicBoolean(true);
     private @Nullable OrderedCallStream stream;
 
-    private PeerClient(String peerId, Channel channel) {
+    private PeerClient(String peerId, Channel channel, IncarnationTable incarnations) {
+        this.incarnations = incarnations;
         this.peerId = peerId;
         // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
         stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
     }
 
     /** Returns a client for each peer, by peer id. */
-    static Map<String, PeerClient> createClients(NodeTransport transport) {
-        return Maps.toMap(transport.getPeerIds(), peerId -> new PeerClient(peerId, transport.getPeerChannel(peerId)));
+    static Map<String, PeerClient> createClients(NodeTransport transport, IncarnationTable incarnations) {
+        return Maps.toMap(
+                transport.getPeerIds(),
+                peerId -> new PeerClient(peerId, transport.getPeerChannel(peerId), incarnations));
     }
 
     boolean isReachable() {
@@ -44,15 +48,15 @@ final class PeerClient {
     CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
         CompletableFuture<RaftResponse> call = new CompletableFuture<>();
         stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
-                .call(request, new ResponseObserver(call::complete, call::completeExceptionally));
-        return call.whenComplete((response, error) -> logReachability(error));
+                .call(addSender(request), new ResponseObserver(call::complete, call::completeExceptionally));
+        return call.thenApply(this::checkIncarnations).whenComplete((response, error) -> logReachability(error));
     }
 
     synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
         if (stream == null || stream.hasFailed()) {
             stream = new OrderedCallStream(stub);
         }
-        return stream.sendRequest(request, timeoutMs);
+        return stream.sendRequest(addSender(request), timeoutMs).thenApply(this::checkIncarnations);
     }
 
     /** Returns a one-line description that stays the same while the cause does. */
@@ -60,6 +64,26 @@ final class PeerClient {
         return Status.fromThrowable(error).getCode() == Status.Code.DEADLINE_EXCEEDED
                 ? "timeout"
                 : ExceptionUtils.getRootCauseMessage(error);
+    }
+
+    private RaftRequest addSender(RaftRequest request) {
+        return request.toBuilder()
+                .setSenderId(incarnations.getNodeId())
+                .setSenderIncarnation(incarnations.getOwnIncarnation())
+                .build();
+    }
+
+    private RaftResponse checkIncarnations(RaftResponse response) {
+        if (response.getSenderReplaced()) {
+            incarnations.recordRefusal();
+        }
+        if (!response.getIsError()) {
+            if (!incarnations.isLatest(peerId, response.getRecipientIncarnation())) {
+                throw new IllegalStateException("its address belongs to a process that has been replaced");
+            }
+            incarnations.recordActivity(peerId);
+        }
+        return response;
     }
 
     private void logReachability(@Nullable Throwable error) {

@@ -14,9 +14,9 @@ final class PeriodicTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    // Polling the peers blocks one thread.
+    // Polling the peers and verifying a snapshot each block one thread.
     private final ScheduledExecutorService executor =
-            Executors.newScheduledThreadPool(2, new NamedThreadFactory("raft-periodic-", true));
+            Executors.newScheduledThreadPool(3, new NamedThreadFactory("raft-periodic-", true));
 
     /** A unit of periodic work. */
     interface Action {

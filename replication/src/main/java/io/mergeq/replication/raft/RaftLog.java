@@ -17,6 +17,7 @@ import io.mergeq.replication.RocksDbLibrary;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -55,28 +56,45 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
         RestartGate gate = new RestartGate(transport.getPeerIds());
         RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate);
         GateFilter gateFilter = new GateFilter(gate, () -> node.getPeerState().logPosition());
-        Map<String, PeerClient> peers = PeerClient.createClients(transport);
+        IncarnationTable incarnations =
+                new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
+        StorageRecovery recovery = new StorageRecovery(options.directory());
+        Map<String, PeerClient> peers = PeerClient.createClients(transport, incarnations);
         CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
-        RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, task -> {
+        RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);
         });
         NodeOptions nodeOptions = new GrpcRpcClient.Options(peers, gateFilter);
         nodeOptions.setFsm(adapter);
         RaftSettings.configureNode(nodeOptions, options, cluster.members().keySet());
-        RaftLogStorage.verifyLog(groupId, nodeOptions);
+        recovery.prepareStorage(groupId, nodeOptions);
+        SnapshotScrubber scrubber =
+                new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
         RaftLog<C> log = new RaftLog<>(node, gate);
         try {
             log.loadStorage(options, nodeOptions, adapter);
             // SOFAJRaft does not sync the parent of the directories that it creates.
             Utils.fsync(options.directory().toFile());
-            transport.addPeerService(
-                    new RaftService(cluster.nodeId(), new RequestDispatcher(node, gateFilter), node::getPeerState));
+            transport.addPeerService(new RaftService(
+                    cluster.nodeId(),
+                    new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber)),
+                    new PeerStateReporter(node, incarnations, recovery)));
         } catch (IOException | RuntimeException e) {
+            recovery.recordFailure();
             log.close();
             throw e;
         }
-        log.scheduleTasks(options, gate, new PeerPoller(transport, gate), adapter);
+        PeerPoller poller = new PeerPoller(transport, gate, incarnations, recovery);
+        log.tasks.scheduleTask(
+                "restart gate", CHECK_INTERVAL, new GateTask(node, gate, poller, log.readBarrier, recovery));
+        log.tasks.scheduleTask("replacement", CHECK_INTERVAL, () -> {
+            if (gate.hasBound() && !peers.isEmpty() && !incarnations.isOwnIncarnationLatest()) {
+                adapter.reportFatalError(new IOException(
+                        "this process has been replaced by a later one with the id " + cluster.nodeId()));
+            }
+        });
+        log.scheduleMaintenance(options, adapter, scrubber);
         return log;
     }
 
@@ -159,14 +177,9 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
                 cause);
     }
 
-    private void scheduleTasks(
-            RaftLogOptions options, RestartGate gate, PeerPoller poller, RaftStateMachine<C> adapter) {
-        tasks.scheduleTask("restart gate", CHECK_INTERVAL, () -> {
-            if (!gate.hasPassed()) {
-                poller.pollPeers();
-                var unused = readBarrier.awaitCommittedEntries();
-            }
-        });
+    private void scheduleMaintenance(RaftLogOptions options, RaftStateMachine<C> adapter, SnapshotScrubber scrubber) {
+        tasks.scheduleTask("scrub timer", SnapshotScrubber.INTERVAL, scrubber::requestVerification);
+        tasks.scheduleTask("scrub", CHECK_INTERVAL, scrubber::runRequestedVerification);
         tasks.scheduleTask("snapshot", CHECK_INTERVAL, () -> {
             if (adapter.getEntriesSinceSnapshot() >= options.snapshotEntryCount()) {
                 node.snapshot(null);

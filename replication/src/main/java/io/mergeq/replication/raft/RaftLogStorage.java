@@ -11,12 +11,15 @@ import org.rocksdb.RocksDBException;
 
 /** SOFAJRaft's RocksDB log, with a full check at start and a reset that survives a restart. */
 final class RaftLogStorage extends RocksDBLogStorage {
+    /** The index of a log's first entry, and the position of its last, which is {@link LogPosition#EMPTY} if it has none. */
+    record Extent(long firstIndex, LogPosition lastPosition) {}
+
     RaftLogStorage(String directory, RaftOptions options) {
         super(directory, options);
     }
 
     /** Reads every entry of the closed log. SOFAJRaft would mistake an unreadable entry for one of term 0. */
-    static void verifyLog(String groupId, NodeOptions options) throws IOException {
+    static Extent verifyLog(String groupId, NodeOptions options) throws IOException {
         LogStorageOptions storageOptions = new LogStorageOptions();
         storageOptions.setGroupId(groupId);
         storageOptions.setConfigurationManager(new ConfigurationManager());
@@ -28,14 +31,17 @@ final class RaftLogStorage extends RocksDBLogStorage {
         }
         try {
             long lastIndex = storage.getLastLogIndex();
+            LogPosition lastPosition = LogPosition.EMPTY;
             // getLastLogIndex returns 0 if the end of the log is unreadable, so the scan does not rely on it to stop.
             for (long index = storage.getFirstLogIndex(); index <= lastIndex || storage.hasEntry(index); index++) {
                 LogEntry entry = storage.getEntry(index);
                 if (entry == null || entry.isCorrupted() || index > lastIndex) {
                     throw new IOException("log " + options.getLogUri() + " is damaged at or after index " + index);
                 }
+                lastPosition = new LogPosition(entry.getId().getTerm(), index);
             }
-        } catch (RocksDBException e) {
+            return new Extent(storage.getFirstLogIndex(), lastPosition);
+        } catch (RocksDBException | RuntimeException e) {
             throw new IOException("log " + options.getLogUri() + " is damaged: " + e.getMessage(), e);
         } finally {
             storage.shutdown();

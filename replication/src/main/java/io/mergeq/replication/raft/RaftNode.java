@@ -67,6 +67,11 @@ final class RaftNode extends NodeImpl {
         });
     }
 
+    /** Blocks until the entries that are in the log now are on disk. */
+    void syncLog() {
+        ((LogManager) readField(LOG_MANAGER)).getLastLogId(true);
+    }
+
     ReplicationStatus getStatus() {
         return readLocked(() -> {
             Role role = switch (getNodeState()) {

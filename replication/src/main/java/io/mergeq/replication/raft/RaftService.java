@@ -9,18 +9,18 @@ import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.replication.ReplicationException;
-import java.util.function.Supplier;
+import java.io.IOException;
 
 /** The server side of the Raft transport. */
 final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
     private final String nodeId;
-    private final RequestDispatcher dispatcher;
-    private final Supplier<PeerState> localState;
+    private final IncarnationFilter dispatcher;
+    private final PeerStateReporter stateReporter;
 
-    RaftService(String nodeId, RequestDispatcher dispatcher, Supplier<PeerState> localState) {
+    RaftService(String nodeId, IncarnationFilter dispatcher, PeerStateReporter stateReporter) {
         this.nodeId = nodeId;
         this.dispatcher = dispatcher;
-        this.localState = localState;
+        this.stateReporter = stateReporter;
     }
 
     @Override
@@ -47,15 +47,9 @@ final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
             return;
         }
         try {
-            PeerState state = localState.get();
-            responses.onNext(PeerStateResponse.newBuilder()
-                    .setTerm(state.term())
-                    .setLastLogTerm(state.logPosition().term())
-                    .setLastLogIndex(state.logPosition().index())
-                    .setReady(state.ready())
-                    .build());
+            responses.onNext(stateReporter.reportState(request));
             responses.onCompleted();
-        } catch (ReplicationException e) {
+        } catch (IOException | ReplicationException e) {
             responses.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         }
     }

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import io.mergeq.replication.RaftLogOptions;
@@ -47,9 +48,14 @@ final class RaftSettings {
         return new PeerId(memberId, 1);
     }
 
-    /** Applies the process-wide settings, before any SOFAJRaft class is initialized, and returns the Raft group id. */
-    static synchronized String configureGroup(TransportOptions cluster) {
+    /** Must precede the initialization of any SOFAJRaft class. */
+    static void setSystemProperties() {
         SYSTEM_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    }
+
+    /** Applies the process-wide settings, and returns the Raft group id. */
+    static synchronized String configureGroup(TransportOptions cluster) {
+        setSystemProperties();
         int memberCount = cluster.members().size();
         String groupId = "mergeq-" + memberCount + "-" + cluster.clusterId().replaceAll("\\W", "-");
         if (CONFIGURED_GROUP_IDS.add(groupId)) {
@@ -78,13 +84,20 @@ final class RaftSettings {
         int electionTimeoutMs = Math.toIntExact(options.electionTimeout().toMillis());
         node.setInitialConf(new Configuration(
                 memberIds.stream().sorted().map(RaftSettings::createPeerId).toList()));
-        node.setLogUri(options.directory().resolve("log").toString());
-        node.setRaftMetaUri(options.directory().resolve("vote").toString());
-        node.setSnapshotUri(options.directory().resolve("snapshots").toString());
+        node.setLogUri(options.directory().resolve(RaftFiles.LOG_DIRECTORY).toString());
+        node.setRaftMetaUri(
+                options.directory().resolve(RaftFiles.VOTE_DIRECTORY).toString());
+        node.setSnapshotUri(
+                options.directory().resolve(RaftFiles.SNAPSHOTS_DIRECTORY).toString());
         node.setServiceFactory(new DefaultJRaftServiceFactory() {
             @Override
             public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
                 return new RaftLogStorage(uri, raftOptions);
+            }
+
+            @Override
+            public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+                return new VerifyingSnapshotStorage(nodeOptions.getSnapshotUri(), nodeOptions.getRaftOptions());
             }
         });
         node.setElectionTimeoutMs(electionTimeoutMs);

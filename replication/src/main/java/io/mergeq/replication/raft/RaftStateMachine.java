@@ -33,11 +33,17 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     private final LogStateMachine<C> delegate;
     private final CommitNotifier commitNotifier;
     private final Executor snapshotExecutor;
+    private final StorageRecovery recovery;
     private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
     private final AtomicLong entriesSinceSnapshot = new AtomicLong();
     private boolean leading;
 
-    RaftStateMachine(LogStateMachine<C> delegate, CommitNotifier commitNotifier, Executor snapshotExecutor) {
+    RaftStateMachine(
+            LogStateMachine<C> delegate,
+            CommitNotifier commitNotifier,
+            StorageRecovery recovery,
+            Executor snapshotExecutor) {
+        this.recovery = recovery;
         this.delegate = delegate;
         this.commitNotifier = commitNotifier;
         this.snapshotExecutor = snapshotExecutor;
@@ -90,11 +96,8 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     public boolean onSnapshotLoad(SnapshotReader reader) {
         entriesSinceSnapshot.set(0);
         SnapshotDirectory snapshot = new SnapshotDirectory(Path.of(reader.getPath()), reader.load());
-        return runCallback(() -> {
-            snapshot.verifyManifest();
-            snapshot.syncFiles();
-            delegate.loadSnapshot(snapshot.getStateDirectory());
-        });
+        // A download does not create a directory that has no files.
+        return runCallback(() -> delegate.loadSnapshot(Files.createDirectories(snapshot.getStateDirectory())));
     }
 
     @Override
@@ -168,8 +171,9 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
         }
     }
 
-    private void reportFatalError(Throwable cause) {
+    void reportFatalError(Throwable cause) {
         if (fatalError.compareAndSet(null, cause)) {
+            recovery.recordFailure();
             delegate.onFatalError(cause);
         }
     }

@@ -21,7 +21,7 @@ final class ReadBarrier {
         this.gate = gate;
     }
 
-    /** See {@link ReplicatedLog#awaitReadBarrier}. The first success lets the node pass the gate. */
+    /** See {@link ReplicatedLog#awaitReadBarrier}.  */
     CompletableFuture<Void> awaitCommittedEntries() {
         CompletableFuture<Status> result = new CompletableFuture<>();
         try {
@@ -44,7 +44,6 @@ final class ReadBarrier {
                         throw new ReplicationException(
                                 Reason.UNAVAILABLE, "no quorum confirmed the read: " + status.getErrorMsg());
                     }
-                    gate.recordSuccessfulRead();
                 });
     }
 

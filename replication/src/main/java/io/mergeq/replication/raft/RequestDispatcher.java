@@ -5,12 +5,14 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.mergeq.protocol.raft.RaftRequest;
@@ -27,8 +29,10 @@ final class RequestDispatcher {
 
     private final RaftNode node;
     private final GateFilter gateFilter;
+    private final SnapshotScrubber scrubber;
 
-    RequestDispatcher(RaftNode node, GateFilter gateFilter) {
+    RequestDispatcher(RaftNode node, GateFilter gateFilter, SnapshotScrubber scrubber) {
+        this.scrubber = scrubber;
         this.node = node;
         this.gateFilter = gateFilter;
     }
@@ -60,7 +64,7 @@ final class RequestDispatcher {
         } else if (request instanceof InstallSnapshotRequest install) {
             return node.handleInstallSnapshot(install, reply);
         } else if (request instanceof GetFileRequest getFile) {
-            return FileService.getInstance().handleGetFile(getFile, reply);
+            return readSnapshotFile(getFile, reply);
         } else if (request instanceof TimeoutNowRequest timeoutNow) {
             return node.handleTimeoutNowRequest(timeoutNow, reply);
         }
@@ -75,6 +79,20 @@ final class RequestDispatcher {
             }
         });
         return null;
+    }
+
+    private Message readSnapshotFile(GetFileRequest request, RpcRequestClosure reply) {
+        if (request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
+            scrubber.requestVerification();
+        }
+        Message response = FileService.getInstance().handleGetFile(request, reply);
+        // The peer would take EIO for a failure of its own disk, and stop.
+        return response instanceof GetFileResponse file
+                        && file.getErrorResponse().getErrorCode() == RaftError.EIO.getNumber()
+                ? file.getErrorResponse().toBuilder()
+                        .setErrorCode(RaftError.EINTERNAL.getNumber())
+                        .build()
+                : response;
     }
 
     private static final class Reply extends RpcRequestClosure {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * over <em>all</em> peers bound both. The node then acts as if it had voted in that term and held that log. The states are:
  *
  * <ol>
- *   <li>No bound: no polling round has had an answer from every peer. Everything is refused.
+ *   <li>No bound: no polling round has had a usable answer from every peer. Everything is refused.
  *   <li>Bounded: the node follows leaders and votes, subject to the bound.
  *   <li>Passed: its log has reached the bound and a linearizable read has succeeded. Only the term bound remains.
  * </ol>
@@ -55,13 +55,12 @@ final class RestartGate {
                     states.values().stream().mapToLong(PeerState::term).max().orElse(0), maxPosition);
         } else if (!maxPosition.reaches(bound.logPosition())) {
             // Every complete round gives a valid bound, so keep the lowest. A rising bound could stay ahead of the
-            // local
-            // log under load, and a fixed one could name an uncommitted entry that no node holds any more.
+            // local log under load, and a fixed one could name an uncommitted entry that no node holds any more.
             bound = new Bound(bound.term(), maxPosition);
         }
     }
 
-    /** Records a successful linearizable read that started while {@link #allowsRead} was true. */
+    /** Records a linearizable read that started while {@link #allowsRead} was true, once its entries are synced. */
     synchronized void recordSuccessfulRead() {
         passed = true;
     }

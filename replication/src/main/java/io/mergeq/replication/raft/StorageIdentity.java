@@ -1,5 +1,7 @@
 package io.mergeq.replication.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.alipay.sofa.jraft.util.Utils;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
@@ -20,12 +22,10 @@ final class StorageIdentity {
         Path file = directory.resolve("identity").toAbsolutePath();
         if (Files.notExists(file)) {
             Files.createDirectories(directory);
-            Path temporaryFile = Files.writeString(directory.resolve("identity.tmp"), expected + "\n");
-            Utils.fsync(temporaryFile.toFile());
-            Utils.atomicMoveFile(temporaryFile.toFile(), file.toFile(), true);
+            RaftFiles.replaceFile(file, (expected + "\n").getBytes(UTF_8));
             Utils.fsync(directory.resolve("..").toFile());
         }
-        String actual = Files.readString(file).strip();
+        String actual = new String(Files.readAllBytes(file), UTF_8).strip();
         if (!actual.equals(expected)) {
             throw new IOException(file + " has '" + actual + "', but this node is configured with '" + expected + "'");
         }

@@ -1,15 +1,20 @@
 package io.mergeq.replication.raft;
 
+import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +60,108 @@ class DamagedStorageTest extends ClusterFixture {
         cluster.assertConsistent();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"values", "__raft_snapshot_meta", "raft_meta", "CURRENT"})
+    void nodeWithPeersQuarantinesDamagedStorageAndRecovers(String fileName) throws IOException {
+        String nodeId = startCluster(3, 50).id();
+        cluster.commitUntilSnapshot();
+        cluster.stopNode(nodeId);
+        damageFile(nodeId, fileName);
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+        assertThat(cluster.getDirectory(nodeId).resolve("quarantine"))
+                .isDirectoryRecursivelyContaining("glob:**/" + fileName);
+        assertThat(cluster.getDirectory(nodeId).resolve("recovering")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshots", "log"})
+    void recoversFromAnOlderCopyOfOneDirectory(String name) throws IOException {
+        String nodeId = startCluster(3, 50).id();
+        Path original = cluster.getDirectory(nodeId).resolve(name);
+        cluster.commitUntilSnapshot();
+        cluster.stopNode(nodeId);
+        FileUtils.copyDirectory(original.toFile(), directory.resolve("copy").toFile());
+        cluster.startAllNodes();
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.stopNode(nodeId);
+        FileUtils.deleteDirectory(original.toFile());
+        Files.move(directory.resolve("copy"), original);
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void damagedMajorityWaitsUntilTheLossIsAccepted() throws IOException {
+        String leaderId = startCluster(3).id();
+        List<String> damagedIds = cluster.listOtherIds(leaderId);
+        cluster.commitValues(100);
+        cluster.stopAllNodes();
+        for (String nodeId : damagedIds) {
+            damageFile(nodeId, "CURRENT");
+        }
+        for (String nodeId : cluster.nodeIds) {
+            cluster.startNode(nodeId);
+        }
+        await().during(Duration.ofSeconds(2))
+                .atMost(Duration.ofSeconds(60))
+                .until(() -> cluster.getNode(damagedIds.get(0))
+                        .log()
+                        .getStatus()
+                        .awaitedPeerIds()
+                        .equals(List.of(damagedIds.get(1))));
+        assertThat(cluster.nodeIds)
+                .allMatch(nodeId -> cluster.getNode(nodeId).log().findLeaderId().isEmpty());
+
+        for (String nodeId : damagedIds) {
+            cluster.stopNode(nodeId);
+            Files.delete(cluster.getDirectory(nodeId).resolve("recovering"));
+        }
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWithDamagedSnapshotStopsInsteadOfItsFollower(boolean deletesFile) throws IOException {
+        TestNode leader = startCluster(3, 50);
+        String followerId = cluster.listOtherIds(leader.id()).get(0);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.stopNode(followerId);
+        cluster.eraseDisk(followerId);
+        Path file = damageFile(leader.id(), "values");
+        if (deletesFile) {
+            Files.delete(file);
+        }
+
+        TestNode follower = cluster.startNode(followerId);
+        waitUntil(() -> leader.state().fatalError != null);
+        assertThat(leader.state().fatalError).hasMessageContaining("damaged");
+        cluster.stopNode(leader.id());
+        cluster.startAllNodes();
+        assertThat(follower.state().fatalError).isNull();
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void peersCopyTheInitialSnapshotOfOneMember() throws IOException {
+        TestNode node = startCluster(3);
+        cluster.commitValues(100);
+        assertThat(node.readValues()).isNotEmpty();
+        cluster.stopAllNodes();
+        for (String nodeId : cluster.nodeIds) {
+            cluster.eraseDisk(nodeId);
+        }
+        InitialSnapshot.createStorage(
+                cluster.getDirectory(node.id()),
+                node.transport().getOptions(),
+                node.state().captureSnapshot());
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
     @Test
     void refusesDirectoryOfAnotherCluster() throws IOException {
         TransportOptions options = startCluster(1).transport().getOptions();
@@ -67,14 +174,14 @@ class DamagedStorageTest extends ClusterFixture {
     }
 
     /** Inverts one byte, a quarter of the way into the node's largest file whose name ends with {@code suffix}. */
-    private void damageFile(String nodeId, String suffix) throws IOException {
+    private Path damageFile(String nodeId, String suffix) throws IOException {
         try (Stream<Path> paths = Files.walk(cluster.getDirectory(nodeId))) {
             Path file = paths.filter(path -> path.toString().endsWith(suffix))
                     .max(Comparator.comparingLong(path -> path.toFile().length()))
                     .orElseThrow();
             byte[] bytes = Files.readAllBytes(file);
             bytes[bytes.length / 4] ^= (byte) 0xff;
-            Files.write(file, bytes);
+            return Files.write(file, bytes);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
@@ -39,7 +40,10 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Integer> ports = new ConcurrentHashMap<>();
     private final Map<List<String>, TcpProxy> proxies = new HashMap<>();
+    private final Map<List<String>, Integer> stalePorts = new ConcurrentHashMap<>();
+    private final List<TcpProxy> detachedProxies = new ArrayList<>();
     private final List<String> acknowledgedValues = new ArrayList<>();
+    private final Map<String, String> directoryNames = new HashMap<>();
     private int nextValue;
 
     /** Starts every node and waits until all are ready. */
@@ -50,7 +54,7 @@ final class TestCluster implements AutoCloseable {
                 IntStream.range(0, nodeCount).mapToObj(index -> "node-" + index).toList();
         for (String sourceId : nodeIds) {
             for (String targetId : nodeIds) {
-                proxies.put(List.of(sourceId, targetId), new TcpProxy(() -> ports.get(targetId)));
+                proxies.put(List.of(sourceId, targetId), createProxy(sourceId, targetId));
             }
         }
         startAllNodes();
@@ -105,6 +109,35 @@ final class TestCluster implements AutoCloseable {
         nodes.remove(nodeId).close();
     }
 
+    /**
+     * Gives up a running node, whose calls stall from now on. Only {@code stalePeerId} keeps its address; the other nodes
+     * reach the next node with its id. The caller closes the result.
+     */
+    TestNode detachNode(String nodeId, String stalePeerId) throws IOException {
+        stalePorts.put(List.of(stalePeerId, nodeId), ports.remove(nodeId));
+        for (String peerId : listOtherIds(nodeId)) {
+            TcpProxy proxy = proxies.put(List.of(nodeId, peerId), createProxy(nodeId, peerId));
+            proxy.setPaused(true);
+            detachedProxies.add(proxy);
+            proxies.get(List.of(peerId, nodeId)).resetConnections();
+        }
+        directoryNames.put(nodeId, nodeId + "-replacement");
+        return nodes.remove(nodeId);
+    }
+
+    void resumeDetachedNodes() {
+        detachedProxies.forEach(proxy -> proxy.setPaused(false));
+    }
+
+    void correctStaleAddresses() {
+        stalePorts.clear();
+        resetConnections();
+    }
+
+    private TcpProxy createProxy(String sourceId, String targetId) throws IOException {
+        return new TcpProxy(() -> stalePorts.getOrDefault(List.of(sourceId, targetId), ports.get(targetId)));
+    }
+
     void stopAllNodes() {
         nodes.keySet().forEach(this::stopNode);
     }
@@ -114,7 +147,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     Path getDirectory(String nodeId) {
-        return directory.resolve(nodeId);
+        return directory.resolve(directoryNames.getOrDefault(nodeId, nodeId));
     }
 
     void eraseDisk(String nodeId) throws IOException {
@@ -213,7 +246,7 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         stopAllNodes();
-        for (TcpProxy proxy : proxies.values()) {
+        for (TcpProxy proxy : Iterables.concat(proxies.values(), detachedProxies)) {
             proxy.close();
         }
     }

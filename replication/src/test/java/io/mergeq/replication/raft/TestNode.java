@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.alipay.sofa.jraft.NodeManager;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.ReplicatedLog;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 record TestNode(String id, NodeTransport transport, ReplicatedLog<String> log, ListStateMachine state)
         implements AutoCloseable {
     static TestNode start(TransportOptions transportOptions, RaftLogOptions logOptions) throws IOException {
+        // SOFAJRaft refuses a second node with the same id in one process, which tests of replacement need.
+        NodeManager.getInstance().getAllNodes().forEach(NodeManager.getInstance()::remove);
         NodeTransport transport = new NodeTransport(transportOptions);
         ListStateMachine state = new ListStateMachine();
         try {

@@ -1,0 +1,38 @@
+package io.mergeq.replication.raft;
+
+import java.io.IOException;
+
+/** One step towards passing the {@link RestartGate}: polls the peers, and attempts a linearizable read. */
+final class GateTask implements PeriodicTasks.Action {
+    private final RaftNode node;
+    private final RestartGate gate;
+    private final PeerPoller poller;
+    private final ReadBarrier readBarrier;
+    private final StorageRecovery recovery;
+    private volatile boolean readSucceeded;
+
+    GateTask(RaftNode node, RestartGate gate, PeerPoller poller, ReadBarrier readBarrier, StorageRecovery recovery) {
+        this.node = node;
+        this.gate = gate;
+        this.poller = poller;
+        this.readBarrier = readBarrier;
+        this.recovery = recovery;
+    }
+
+    @Override
+    public void run() throws IOException, InterruptedException {
+        if (gate.hasPassed()) {
+            return;
+        }
+        if (readSucceeded) {
+            // A follower applies committed entries before it has synced them, but only synced ones replace those it
+            // lost.
+            node.syncLog();
+            recovery.completeRecovery();
+            gate.recordSuccessfulRead();
+        } else {
+            poller.pollPeers();
+            var unused = readBarrier.awaitCommittedEntries().thenRun(() -> readSucceeded = true);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import io.mergeq.protocol.raft.RaftRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import java.util.function.Consumer;
+
+/** Refuses the Raft requests of a process that has been replaced. */
+record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispatcher) {
+    private static final ErrorResponse REPLACED = ErrorResponse.newBuilder()
+            .setErrorCode(RaftError.EPERM.getNumber())
+            .setErrorMsg("a later process has the sender's id")
+            .build();
+
+    /** See {@link RequestDispatcher#dispatchRequest}. */
+    void dispatchRequest(RaftRequest request, Consumer<RaftResponse> responder) {
+        if (!isFromLatestProcess(request)) {
+            responder.accept(createRefusal(request));
+            return;
+        }
+        if (request.getType() == RaftRequest.Type.APPEND_ENTRIES) {
+            incarnations.recordActivity(request.getSenderId());
+        }
+        // A replacement that registers while the request is handled may not see its effect, so the check is repeated.
+        dispatcher.dispatchRequest(
+                request,
+                response -> responder.accept(
+                        isFromLatestProcess(request)
+                                ? response.toBuilder()
+                                        .setRecipientIncarnation(incarnations.getOwnIncarnation())
+                                        .build()
+                                : createRefusal(request)));
+    }
+
+    private boolean isFromLatestProcess(RaftRequest request) {
+        return incarnations.isLatest(request.getSenderId(), request.getSenderIncarnation());
+    }
+
+    private static RaftResponse createRefusal(RaftRequest request) {
+        return RaftMessages.encodeResponse(request.getRequestId(), REPLACED).toBuilder()
+                .setSenderReplaced(true)
+                .build();
+    }
+}

@@ -1,0 +1,62 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.replication.CapturedSnapshot;
+import io.mergeq.replication.TransportOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Gives a new cluster its first state. Exactly one member gets the snapshot. The restart gate then lets only that member
+ * win the first election, and the others copy the state from it.
+ */
+public final class InitialSnapshot {
+    private static final LogPosition POSITION = new LogPosition(1, 1);
+
+    private InitialSnapshot() {}
+
+    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot. */
+    public static void createStorage(Path directory, TransportOptions cluster, CapturedSnapshot state)
+            throws IOException {
+        RaftSettings.setSystemProperties();
+        StorageIdentity.claimDirectory(Files.createDirectory(directory), cluster);
+        RaftOptions options = new RaftOptions();
+        options.setSyncMeta(true);
+        SnapshotStorage storage = new VerifyingSnapshotStorage(
+                directory.resolve(RaftFiles.SNAPSHOTS_DIRECTORY).toString(), options);
+        SnapshotWriter writer = storage.init(null) ? storage.create() : null;
+        if (writer == null) {
+            throw new IOException("cannot create a snapshot in " + directory);
+        }
+        SnapshotMeta metadata = SnapshotMeta.newBuilder()
+                .setLastIncludedTerm(POSITION.term())
+                .setLastIncludedIndex(POSITION.index())
+                .addAllPeers(cluster.members().keySet().stream()
+                        .sorted()
+                        .map(memberId -> RaftSettings.createPeerId(memberId).toString())
+                        .toList())
+                .build();
+        SnapshotDirectory snapshot = new SnapshotDirectory(Path.of(writer.getPath()), metadata);
+        state.writeTo(Files.createDirectory(snapshot.getStateDirectory()));
+        snapshot.writeManifest().forEach(writer::addFile);
+        writer.saveMeta(metadata);
+        writer.close();
+        Files.createDirectory(directory.resolve(RaftFiles.VOTE_DIRECTORY));
+        StablePBMeta vote = StablePBMeta.newBuilder()
+                .setTerm(POSITION.term())
+                .setVotedfor(PeerId.emptyPeer().toString())
+                .build();
+        if (!new ProtoBufFile(directory.resolve(RaftFiles.VOTE_FILE).toString()).save(vote, true)) {
+            throw new IOException("cannot write the vote file in " + directory);
+        }
+        Utils.fsync(directory.toFile());
+    }
+}

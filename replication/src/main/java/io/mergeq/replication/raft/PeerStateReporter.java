@@ -1,0 +1,24 @@
+package io.mergeq.replication.raft;
+
+import io.mergeq.protocol.raft.PeerStateRequest;
+import io.mergeq.protocol.raft.PeerStateResponse;
+import java.io.IOException;
+
+/** Answers the polls of a peer's {@link PeerPoller}. */
+record PeerStateReporter(RaftNode node, IncarnationTable incarnations, StorageRecovery recovery) {
+    PeerStateResponse reportState(PeerStateRequest request) throws IOException {
+        // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
+        incarnations.mergeEntries(request.getIncarnations());
+        PeerState state = node.getPeerState();
+        return PeerStateResponse.newBuilder()
+                .setTerm(state.term())
+                .setLastLogTerm(state.logPosition().term())
+                .setLastLogIndex(state.logPosition().index())
+                .setReady(state.ready())
+                .setIncarnation(incarnations.getOwnIncarnation())
+                .setIncarnations(incarnations.getEntries())
+                .setSenderIdInUse(incarnations.isActive(request.getSenderId()))
+                .setRecovering(recovery.isRecovering())
+                .build();
+    }
+}

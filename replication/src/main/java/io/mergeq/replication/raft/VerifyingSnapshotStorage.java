@@ -1,0 +1,90 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies and syncs a downloaded snapshot before it replaces the local one. SOFAJRaft would delete the local snapshot
+ * first, so a damaged leader would destroy its followers' copies.
+ */
+final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(VerifyingSnapshotStorage.class);
+
+    private final RaftOptions options;
+
+    /** SOFAJRaft runs one download at a time. */
+    private volatile LocalSnapshotCopier copier = new LocalSnapshotCopier();
+
+    VerifyingSnapshotStorage(String directory, RaftOptions options) {
+        super(directory, null, options);
+        this.options = options;
+    }
+
+    @Override
+    public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copierOptions) {
+        copier = new LocalSnapshotCopier();
+        copier.setStorage(this);
+        if (!copier.init(uri, copierOptions)) {
+            return null;
+        }
+        copier.start();
+        return copier;
+    }
+
+    /** Returns the writer of a local snapshot. */
+    @Override
+    public SnapshotWriter create() {
+        return super.create(true);
+    }
+
+    /** Returns the writer of a download. */
+    @Override
+    public @Nullable SnapshotWriter create(boolean fromEmpty) {
+        SnapshotWriter emptyWriter = super.create(fromEmpty);
+        return emptyWriter == null ? null : new DownloadWriter(emptyWriter.getPath());
+    }
+
+    private final class DownloadWriter extends LocalSnapshotWriter {
+        DownloadWriter(String directory) {
+            super(directory, VerifyingSnapshotStorage.this, options);
+        }
+
+        @Override
+        public void close(boolean keepDataOnError) throws IOException {
+            if (isOk()) {
+                verifyDownload();
+            }
+            try {
+                super.close(keepDataOnError);
+            } catch (IOException e) {
+                // The copier ignores this exception, and would load the previous snapshot as if it were the new one.
+                copier.setError(RaftError.EIO, "cannot store the downloaded snapshot: %s", e);
+                throw e;
+            }
+        }
+
+        private void verifyDownload() {
+            try {
+                SnapshotDirectory snapshot = SnapshotDirectory.open(Path.of(getPath()));
+                snapshot.verifyManifest();
+                snapshot.syncFiles();
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn("Discarding the snapshot downloaded from the leader: {}", e.getMessage());
+                setError(RaftError.EINTERNAL, "the downloaded snapshot is damaged");
+                copier.setError(RaftError.EINTERNAL, getErrorMsg());
+            }
+        }
+    }
+}
