@@ -74,6 +74,7 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
         RaftLog<C> log = new RaftLog<>(node, gate);
         try {
             log.loadStorage(options, nodeOptions, adapter);
+            gate.recordStoredTerm(node.getStatus().term());
             // SOFAJRaft does not sync the parent of the directories that it creates.
             Utils.fsync(options.directory().toFile());
             transport.addPeerService(new RaftService(

@@ -26,11 +26,20 @@ final class RestartGate {
     private @Nullable Bound bound;
     private boolean readyPeersFormMajority;
     private boolean passed;
+    private long storedTerm;
 
     RestartGate(List<String> peerIds) {
         this.peerIds = List.copyOf(peerIds);
         awaitedPeerIds = this.peerIds;
         bound = peerIds.isEmpty() ? new Bound(0, LogPosition.EMPTY) : null;
+    }
+
+    /**
+     * Records the term on the node's disk, before the first round. The node may have reached that term after it lost its vote in
+     * it, and the peers that knew of the vote may have lost their disks since.
+     */
+    synchronized void recordStoredTerm(long term) {
+        storedTerm = term;
     }
 
     /** Records one polling round; {@code states} holds the answers by peer id. */
@@ -52,7 +61,7 @@ final class RestartGate {
                 .orElse(LogPosition.EMPTY);
         if (bound == null) {
             bound = new Bound(
-                    states.values().stream().mapToLong(PeerState::term).max().orElse(0), maxPosition);
+                    states.values().stream().mapToLong(PeerState::term).reduce(storedTerm, Math::max), maxPosition);
         } else if (!maxPosition.reaches(bound.logPosition())) {
             // Every complete round gives a valid bound, so keep the lowest. A rising bound could stay ahead of the
             // local log under load, and a fixed one could name an uncommitted entry that no node holds any more.

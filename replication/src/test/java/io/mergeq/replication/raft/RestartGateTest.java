@@ -67,6 +67,14 @@ class RestartGateTest {
     }
 
     @Test
+    void doesNotVoteInItsStoredTermWhenEveryPeerIsBehindIt() {
+        gate.recordStoredTerm(6);
+        recordRound(5, BOUND, false);
+        assertThat(gate.allowsVote(6, AHEAD, BOUND)).isFalse();
+        assertThat(gate.allowsVote(7, AHEAD, BOUND)).isTrue();
+    }
+
+    @Test
     void termBoundOutlastsTheGate() {
         recordRound(5, BOUND, true);
         gate.recordSuccessfulRead();
