@@ -16,6 +16,8 @@ final class CommandRegistry {
         CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
         CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
         CLASS_NAMES.put("worker", "node.WorkerCommand");
+        CLASS_NAMES.put("backup", "cluster.BackupCommand");
+        CLASS_NAMES.put("restore", "cluster.RestoreCommand");
 
         // Clients
         CLASS_NAMES.put("submit", "client.SubmitCommand");

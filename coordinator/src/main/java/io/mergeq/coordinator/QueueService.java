@@ -1,6 +1,7 @@
 package io.mergeq.coordinator;
 
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
@@ -36,6 +37,9 @@ public interface QueueService {
 
     /** Like {@link #readState}, for a reader that needs payloads. */
     <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader);
+
+    /** Captures the whole state, once every command committed before this call is applied here. */
+    CompletableFuture<PreparedSnapshot> prepareSnapshot();
 
     /** Returns the local final changes and events. A query that follows a {@link #readState} is linearizable. */
     HistoryReader getHistory();

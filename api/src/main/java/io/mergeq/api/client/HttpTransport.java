@@ -1,6 +1,7 @@
 package io.mergeq.api.client;
 
 import io.mergeq.api.ApiJson;
+import io.mergeq.config.ClientConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -36,6 +37,14 @@ final class HttpTransport {
         this.socketFactory = socketFactory;
     }
 
+    static HttpTransport create(ClientConfig config) {
+        return new HttpTransport(
+                config.token().value(),
+                config.tls()
+                        .map(tls -> tls.createSslContext().getSocketFactory())
+                        .orElse(null));
+    }
+
     /**
      * Returns the response, whatever its status, within {@code timeout}.
      *
@@ -57,7 +66,8 @@ final class HttpTransport {
         }
     }
 
-    private Response exchangeMessages(URI coordinator, ApiRequest request, int timeoutMs) throws IOException {
+    /** Returns an authenticated connection that has not sent anything yet. */
+    HttpURLConnection openConnection(URI coordinator, ApiRequest request, int timeoutMs) throws IOException {
         HttpURLConnection connection = (HttpURLConnection)
                 coordinator.resolve(request.target()).toURL().openConnection();
         if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
@@ -69,6 +79,11 @@ final class HttpTransport {
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(request.method());
         connection.setRequestProperty("Authorization", "Bearer " + token);
+        return connection;
+    }
+
+    private Response exchangeMessages(URI coordinator, ApiRequest request, int timeoutMs) throws IOException {
+        HttpURLConnection connection = openConnection(coordinator, request, timeoutMs);
         connection.setRequestProperty("Accept", "application/json");
         Object body = request.body();
         if (body != null) {

@@ -46,11 +46,7 @@ public final class QueueClient {
 
     /** Creates a client that starts with a random coordinator, which spreads clients over the cluster. */
     public QueueClient(ClientConfig config, Duration retryTimeout) {
-        http = new HttpTransport(
-                config.token().value(),
-                config.tls()
-                        .map(tls -> tls.createSslContext().getSocketFactory())
-                        .orElse(null));
+        http = HttpTransport.create(config);
         int firstIndex = ThreadLocalRandom.current().nextInt(config.urls().size());
         transport = new FailoverTransport(config.urls(), firstIndex, http, retryTimeout);
     }

@@ -6,6 +6,7 @@ import static io.mergeq.coordinator.ServiceUnavailableException.Reason.UNAVAILAB
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
@@ -60,6 +61,11 @@ final class ReplicatedQueueService implements QueueService {
     @Override
     public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
         return readState((queue, planner) -> reader.apply(replica.getStore().getSubmissionView()));
+    }
+
+    @Override
+    public CompletableFuture<PreparedSnapshot> prepareSnapshot() {
+        return readState((queue, planner) -> replica.getStore().prepareSnapshot());
     }
 
     @Override

@@ -9,7 +9,9 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
+import java.time.Clock;
 import io.mergeq.coordinator.submission.BranchService;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -84,6 +86,7 @@ public final class HttpServer implements AutoCloseable {
         new BranchRoutes(service, config.limits(), branches).registerRoutes(router);
         new ChangeRoutes(service, watcher, branches.isPresent()).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
+        new BackupRoutes(new BackupWriter(service, config, Clock.systemUTC())).registerRoutes(router);
         new QueueRoutes(service).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);

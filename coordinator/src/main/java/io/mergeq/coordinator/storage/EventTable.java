@@ -95,15 +95,20 @@ final class EventTable {
         }
     }
 
-    /** Deletes every event after the first {@code eventCount} from a restored checkpoint. */
-    void truncateTable(long eventCount) {
+    /** Throws unless the store has the events that were retained when the log held {@code eventCount}. */
+    void requireRetainedEvents(long eventCount) {
         if (eventCount > 0) {
             for (long sequence : List.of(computeFirstSequence(eventCount), eventCount)) {
                 if (store.findValue(HistoryKeys.EVENTS.createKey(sequence)) == null) {
-                    throw new StoredFormatException("history is corrupt: event " + sequence + " is missing");
+                    throw new StoredFormatException("history is incomplete: event " + sequence + " is missing");
                 }
             }
         }
+    }
+
+    /** Deletes every event after the first {@code eventCount} from a restored checkpoint. */
+    void truncateTable(long eventCount) {
+        requireRetainedEvents(eventCount);
         for (HistoryKeys keys : List.of(HistoryKeys.EVENTS, HistoryKeys.CONTROL_EVENTS)) {
             store.scanKeysDescending(keys.createKey(eventCount + 1), keys.createKey(Long.MAX_VALUE), Long.MAX_VALUE)
                     .forEach(store::deleteKey);

@@ -101,7 +101,10 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     List<Path> saveCheckpoint(Path directory, HistoryPosition position) throws IOException {
         try (Access unused = acquireSharedAccess()) {
             events.deleteExpiredEvents(position.eventCount());
-            return store.saveCheckpoint(directory);
+            List<Path> files = store.saveCheckpoint(directory);
+            // A concurrent checkpoint of a later position deletes more events.
+            events.requireRetainedEvents(position.eventCount());
+            return files;
         }
     }
 

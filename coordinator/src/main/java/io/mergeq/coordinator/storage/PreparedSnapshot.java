@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The state after one log entry, which any thread can write while later entries are applied. Write it before the next
- * snapshot is prepared or loaded.
+ * The state after one log entry, which any thread can write while later entries are applied. Writing fails if a later
+ * snapshot has deleted events that this one retains.
  */
 public final class PreparedSnapshot {
     static final String QUEUE_FILE_NAME = "queue.snapshot";
@@ -40,5 +40,21 @@ public final class PreparedSnapshot {
         } catch (IOException exception) {
             throw new StorageException("cannot write the snapshot " + directory, exception);
         }
+    }
+
+    /** Like {@link #writeTo}, but also verifies every block of the history, and returns the names of the files. */
+    public List<String> writeVerifiedFiles(Path directory) throws IOException {
+        writeTo(directory);
+        List<Path> files = StorageFiles.listFiles(directory);
+        files.stream().filter(StorageFiles::isTableFile).forEach(RocksDbKeyValueStore::verifyTableFile);
+        return files.stream().map(file -> String.valueOf(file.getFileName())).toList();
+    }
+
+    public int getPendingChangeCount() {
+        return queue.changes().size();
+    }
+
+    public long getFinalChangeCount() {
+        return position.finalChangeCount();
     }
 }

@@ -10,8 +10,10 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.Submission;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
+import io.mergeq.protocol.storage.Envelope;
 import io.mergeq.protocol.storage.LogEntry;
 import io.mergeq.protocol.storage.SnapshotCodec;
+import io.mergeq.protocol.storage.SnapshotProto;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -130,6 +132,23 @@ public final class QueueStore implements AutoCloseable {
             failure = exception;
             throw exception;
         }
+    }
+
+    /**
+     * Skips the build ids below {@code minBuildId} and forgets the closed sessions. The change is not in the log, so the store
+     * must not be a replica yet.
+     */
+    public void startEpoch(long minBuildId) {
+        requireIntactState();
+        var queue = Envelope.unwrapMessage(
+                SnapshotCodec.encodeSnapshot(stateMachine.createSnapshot()),
+                SnapshotProto.QueueSnapshot.parser(),
+                "the queue");
+        byte[] updated = Envelope.wrapMessage(queue.toBuilder()
+                .clearClosedSessions()
+                .setNextBuildId(Math.max(minBuildId, queue.getNextBuildId()))
+                .build());
+        stateMachine = QueueStateMachine.restoreSnapshot(SnapshotCodec.decodeSnapshot(updated, "the queue"), history);
     }
 
     @Override

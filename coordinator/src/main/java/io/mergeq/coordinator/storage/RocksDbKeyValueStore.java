@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -40,6 +42,17 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         RocksDbLibrary.load(workingDirectory);
         settings = new RocksDbSettings();
         database = openDatabase(true);
+    }
+
+    /** Throws if a block of the table {@code file} does not match its checksum. */
+    static void verifyTableFile(Path file) {
+        try (Options options = new Options();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException exception) {
+            throw new StorageException(file + " is corrupt", exception);
+        }
     }
 
     @Override

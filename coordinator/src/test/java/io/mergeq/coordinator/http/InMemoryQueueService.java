@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
@@ -54,6 +55,11 @@ final class InMemoryQueueService implements QueueService {
     @Override
     public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
         return readState((queue, planner) -> reader.apply(store.getSubmissionView()));
+    }
+
+    @Override
+    public CompletableFuture<PreparedSnapshot> prepareSnapshot() {
+        return readState((queue, planner) -> store.prepareSnapshot());
     }
 
     @Override

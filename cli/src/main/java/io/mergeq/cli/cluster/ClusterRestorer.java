@@ -1,0 +1,107 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.PrivateFiles;
+import io.mergeq.coordinator.CoordinatorStorage;
+import io.mergeq.coordinator.backup.RestoredQueue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Starts a new epoch of a stopped cluster from a backup. The epoch has a new cluster id, so the coordinators and workers of
+ * the old one are refused. Each step leaves a directory on which the restore can be repeated.
+ */
+record ClusterRestorer(ClusterDirectory directory, Clock clock) {
+    private static final Pattern CLUSTER_ID_FIELD = Pattern.compile("^(\\W?cluster_id\\W?\\s*:).*$", Pattern.MULTILINE);
+
+    /**
+     * What a restore recovered.
+     *
+     * @param lostSinceMs requests and verdicts after this time are lost
+     * @param archivedDirectories the previous state of the coordinators
+     */
+    record Report(
+            String clusterId,
+            long lostSinceMs,
+            List<String> pendingChanges,
+            long finalChangeCount,
+            int cancelledBuildCount,
+            long fundingDelayMs,
+            List<String> archivedDirectories) {}
+
+    Report restoreBackup(Path archive) throws IOException {
+        requireStoppedNodes();
+        try (RestoredQueue queue =
+                RestoredQueue.loadBackup(archive, loadCoordinators().get(0), clock)) {
+            replaceClusterId(UUID.randomUUID().toString());
+            List<CoordinatorConfig> coordinators = loadCoordinators();
+            CoordinatorConfig first = coordinators.get(0);
+            String suffix = ".before-restore-" + clock.millis();
+            List<String> archivedDirectories = new ArrayList<>();
+            for (CoordinatorConfig coordinator : coordinators) {
+                CoordinatorStorage.archiveStorage(coordinator, suffix)
+                        .ifPresent(path -> archivedDirectories.add(path.toString()));
+                if (coordinator.nodeId().equals(first.nodeId())) {
+                    CoordinatorStorage.createStorage(first, queue.getStore());
+                }
+            }
+            return new Report(
+                    first.clusterId(),
+                    queue.getMetadata().createdAtMs(),
+                    queue.getStore().getView().getPendingChanges().stream()
+                            .map(change -> change.getId().value())
+                            .toList(),
+                    queue.getMetadata().finalChangeCount(),
+                    queue.getCancelledBuildCount(),
+                    queue.getLeaseMs() + first.timings().leaseMargin().toMillis(),
+                    archivedDirectories);
+        }
+    }
+
+    private void requireStoppedNodes() throws IOException {
+        LocalCluster cluster = LocalCluster.load(directory);
+        List<String> runningNames = Stream.of(NodeRole.values())
+                .flatMap(role -> cluster.listNodes(role).stream())
+                .filter(LocalNode::isRunning)
+                .map(LocalNode::name)
+                .toList();
+        if (!runningNames.isEmpty()) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "nodes " + runningNames + " are running; stop them with 'mergeq cluster down'");
+        }
+    }
+
+    private List<CoordinatorConfig> loadCoordinators() throws IOException {
+        return LocalCluster.load(directory).listNodes(NodeRole.COORDINATOR).stream()
+                .map(node -> node.coordinator().orElseThrow())
+                .toList();
+    }
+
+    /** Edits one line of each file, which keeps the operator's comments. */
+    private void replaceClusterId(String clusterId) throws IOException {
+        List<Path> files =
+                new ArrayList<>(List.of(NodeRole.WORKER.getConfigFile(directory.getWorkerTemplateDirectory())));
+        files.removeIf(Files::notExists);
+        for (NodeRole role : NodeRole.values()) {
+            directory.listNodeDirectories(role).forEach(nodeDirectory -> files.add(role.getConfigFile(nodeDirectory)));
+        }
+        for (Path file : files) {
+            Matcher field = CLUSTER_ID_FIELD.matcher(Files.readString(file));
+            if (!field.find()) {
+                throw new CommandException(ExitStatus.USAGE_ERROR, file + ": cluster_id must be on a line of its own");
+            }
+            PrivateFiles.write(file, field.replaceFirst("$1 " + clusterId));
+        }
+    }
+}

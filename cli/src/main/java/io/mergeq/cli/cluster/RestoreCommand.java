@@ -1,0 +1,55 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code mergeq restore}. */
+@Command(name = "restore", description = "Replace the state of a stopped cluster with a backup.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "A file that 'mergeq backup' wrote.")
+    private Path file = Path.of("");
+
+    @Mixin
+    private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterDirectory directory = directoryOption.requireCluster();
+        try (FileChannel unused = directory.acquireLock()) {
+            ClusterRestorer.Report report = new ClusterRestorer(directory, Clock.systemUTC()).restoreBackup(file);
+            if (output.isJson()) {
+                output.printJson(report);
+            } else {
+                printReport(report, output.getWriter());
+            }
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void printReport(ClusterRestorer.Report report, PrintWriter writer) {
+        writer.printf(
+                "Restored %d pending and %d final changes as cluster %s.%n",
+                report.pendingChanges().size(), report.finalChangeCount(), report.clusterId());
+        writer.printf(
+                "Lost: %d running builds, and every submission, cancellation, verdict and control after %s.%n",
+                report.cancelledBuildCount(), Instant.ofEpochMilli(report.lostSinceMs()));
+        report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
+        writer.printf(
+                "Start every node from its updated directory. Builds resume %d s later.%n",
+                Duration.ofMillis(report.fundingDelayMs()).toSeconds());
+    }
+}

@@ -1,0 +1,139 @@
+package io.mergeq.cli.cluster;
+
+import static io.mergeq.cli.testing.Changes.assertChangeLands;
+import static io.mergeq.cli.testing.Changes.submitChange;
+import static io.mergeq.cli.testing.CommandProcess.runMergeq;
+import static io.mergeq.cli.testing.ProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.BuildDetail;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.Timings;
+import io.mergeq.core.BuildResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryIT {
+    private static final Timings TIMINGS = new Timings(
+            Timings.DEFAULT.electionTimeout(),
+            Duration.ofSeconds(8),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(6),
+            Duration.ofSeconds(1));
+
+    @TempDir
+    Path directory;
+
+    private Path root;
+    private ProcessCluster cluster;
+    private QueueClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        root = directory.resolve("cluster");
+        ClusterDirectory clusterDirectory = new ClusterDirectory(root);
+        clusterDirectory.writeLocalCluster(ClusterDefinition.createOnFreePorts(3, 4), 1);
+        for (Path nodeDirectory : clusterDirectory.listNodeDirectories(NodeRole.COORDINATOR)) {
+            Path file = NodeRole.COORDINATOR.getConfigFile(nodeDirectory);
+            CoordinatorConfig.load(file).withTimings(TIMINGS).save(file);
+        }
+        cluster = ProcessCluster.start(root);
+        client = cluster.createClient();
+        assertChangeLands(client, "first");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void coordinatorsRecoverFromOlderDamagedAndEmptyDisks() throws IOException {
+        Path olderCopy = directory.resolve("older");
+        cluster.killNode("coordinator-1");
+        FileUtils.copyDirectory(getRaftDirectory("coordinator-1").toFile(), olderCopy.toFile());
+        FileUtils.deleteDirectory(cluster.getDataDirectory("coordinator-1").toFile());
+        assertChangeLands(client, "second");
+        cluster.restartStoppedNodes();
+
+        cluster.killNode("coordinator-2");
+        Files.writeString(getRaftDirectory("coordinator-2").resolve("log/CURRENT"), "damaged");
+        cluster.restartStoppedNodes();
+        assertThat(getRaftDirectory("coordinator-2").resolve("quarantine")).isNotEmptyDirectory();
+
+        cluster.killNode("coordinator-1");
+        FileUtils.deleteDirectory(getRaftDirectory("coordinator-1").toFile());
+        Files.move(olderCopy, getRaftDirectory("coordinator-1"));
+        cluster.restartStoppedNodes();
+
+        // Only the two coordinators that lost their data remain.
+        cluster.killNode("coordinator-3");
+        assertChangeLands(client, "third");
+        assertThat(List.of("first", "second", "third"))
+                .map(id -> client.getChange(id).verdict().mainlineIndex())
+                .containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void restoreStartsANewEpochFromTheBackup() throws IOException {
+        submitChange(client, "pending", "x", 3600);
+        waitUntil("a running build", () -> !client.getChange("pending").builds().isEmpty());
+        Path backup = directory.resolve("backup.zip");
+        cluster.runCommand("backup", backup).assertSuccess();
+        assertChangeLands(client, "lost");
+        String lastOldBuildId = client.getChange("lost").builds().get(0).id();
+        String oldClusterId = loadClusterId();
+        assertThat(runMergeq("restore", backup, "--data-dir", root)
+                        .assertExitStatus(2)
+                        .standardError())
+                .contains("are running");
+
+        cluster.killAllNodes();
+        JsonNode report = runMergeq("restore", backup, "--data-dir", root, "--json")
+                .assertSuccess()
+                .parseJson();
+        assertThat(report.get("pending_changes")).map(JsonNode::asText).containsExactly("pending");
+        assertThat(report.get("archived_directories")).hasSize(3);
+        assertThat(report.get("cluster_id").asText()).isEqualTo(loadClusterId()).isNotEqualTo(oldClusterId);
+        long startedAtMs = System.currentTimeMillis();
+        cluster.restartStoppedNodes();
+
+        assertThat(client.getChange("first").state()).isEqualTo(ChangeState.LANDED);
+        assertThat(client.getChange("pending").builds().get(0).result()).isEqualTo(BuildResult.CANCELLED);
+        assertThatThrownBy(() -> client.getChange("lost"))
+                .isInstanceOfSatisfying(
+                        ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
+        assertChangeLands(client, "lost");
+        BuildDetail build = client.getChange("lost").builds().get(0);
+        assertThat(build.fundedAtMs() - startedAtMs)
+                .isGreaterThan(
+                        TIMINGS.leaseDuration().plus(TIMINGS.leaseMargin()).toMillis());
+        assertThat(Long.parseLong(build.id().substring(1)))
+                .isGreaterThan(Long.parseLong(lastOldBuildId.substring(1)) + 1_000_000);
+    }
+
+    private String loadClusterId() {
+        return CoordinatorConfig.load(root.resolve("coordinator-3/coordinator.yaml"))
+                .clusterId();
+    }
+
+    private Path getRaftDirectory(String name) {
+        return cluster.getDataDirectory(name).resolve("raft");
+    }
+}

@@ -1,0 +1,107 @@
+package io.mergeq.coordinator.backup;
+
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.Command;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.core.WorkerSession;
+import io.mergeq.protocol.storage.LogEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The first state of a new cluster epoch: a backup without its sessions and their builds. The backup does not know which
+ * builds the old cluster started later, so the queue skips their ids and funds nothing until their leases have ended.
+ */
+public final class RestoredQueue implements Closeable {
+    private final ScratchDirectory directory;
+    private final QueueStore store;
+    private final BackupMetadata metadata;
+    private final int cancelledBuildCount;
+    private final long leaseMs;
+
+    private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs, long nowMs)
+            throws IOException {
+        this.directory = directory;
+        Path snapshotDirectory = Files.createDirectory(directory.path().resolve("snapshot"));
+        metadata = BackupArchive.extractArchive(archive, snapshotDirectory);
+        store = QueueStore.openOnDisk(directory.path().resolve("history"));
+        try {
+            store.loadSnapshot(snapshotDirectory);
+            SlotLedger ledger = store.getView().getLedger();
+            cancelledBuildCount = ledger.getChargedBuilds().size();
+            leaseMs = ledger.getSessions().stream()
+                    .mapToLong(WorkerSession::leaseMs)
+                    .reduce(configuredLeaseMs, Math::max);
+            store.applyEntry(new LogEntry(nowMs, createClosingCommands(ledger)), transition -> {});
+            // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
+            store.startEpoch(store.getView().getTimeMs());
+            SessionId session = SessionId.PREVIOUS_EPOCH;
+            List<Command> commands = List.of(
+                    new Command.OpenSession(session, session.value(), 1, leaseMs),
+                    new Command.SetSessionSuspected(session, true));
+            store.applyEntry(new LogEntry(nowMs, commands), transition -> {});
+        } catch (RuntimeException e) {
+            store.close();
+            throw new IOException("cannot load " + archive + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Verifies and loads {@code archive}, in a temporary subdirectory of a coordinator's data directory. */
+    public static RestoredQueue loadBackup(Path archive, CoordinatorConfig config, Clock clock) throws IOException {
+        ScratchDirectory directory =
+                ScratchDirectory.create(config.dataDirectory().resolve("restore"));
+        try {
+            return new RestoredQueue(
+                    directory, archive, config.timings().leaseDuration().toMillis(), clock.millis());
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    public QueueStore getStore() {
+        return store;
+    }
+
+    public BackupMetadata getMetadata() {
+        return metadata;
+    }
+
+    /** Returns the number of builds that held a slot in the backup. */
+    public int getCancelledBuildCount() {
+        return cancelledBuildCount;
+    }
+
+    /** Returns the longest lease that a worker of the old cluster is assumed to hold. */
+    public long getLeaseMs() {
+        return leaseMs;
+    }
+
+    @Override
+    public void close() throws IOException {
+        store.close();
+        directory.close();
+    }
+
+    /** Cancels the builds before it closes their sessions, because a lost build can count against its change. */
+    private static List<Command> createClosingCommands(SlotLedger ledger) {
+        List<Command> commands = new ArrayList<>();
+        for (Build build : ledger.getChargedBuilds()) {
+            commands.add(new Command.PreemptBuild(build.getId()));
+            commands.add(new Command.FinishBuild(
+                    build.getId(), build.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));
+        }
+        ledger.getSessions().forEach(session -> commands.add(new Command.CloseSession(session.id())));
+        return commands;
+    }
+}
