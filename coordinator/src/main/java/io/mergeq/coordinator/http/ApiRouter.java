@@ -67,6 +67,8 @@ final class ApiRouter {
             Object result = handler.handleCall(call);
             if (result instanceof LongPoll poll) {
                 context.future(() -> startLongPoll(context, poll));
+            } else if (result instanceof StreamingResponse stream) {
+                context.future(() -> stream.startStream(context.res()));
             } else {
                 Responses.writeJson(context, result);
             }
