@@ -17,6 +17,7 @@ final class FaultInjector {
     enum Fault {
         KILL,
         PAUSE,
+        PAUSE_THEN_PARTITION,
         PARTITION,
         ONE_WAY_PARTITION,
         PARTIAL_PARTITION,
@@ -74,6 +75,12 @@ final class FaultInjector {
         switch (fault) {
             case KILL -> killHost(host, durationMs);
             case PAUSE -> host.getProcess().pause(durationMs);
+            case PAUSE_THEN_PARTITION -> {
+                // The worker resumes with old messages in its buffer, and gets no newer ones.
+                long pauseMs = durationMs / 5;
+                worker.getProcess().pause(pauseMs);
+                environment.scheduleEvent(pauseMs, () -> injectFault(Fault.PARTITION, worker, durationMs - pauseMs));
+            }
             case PARTITION -> {
                 Set<Host> side = drawSide(host);
                 blockLinks(durationMs, (source, destination) -> side.contains(source) != side.contains(destination));
