@@ -1,7 +1,7 @@
 # Leases and at-most-once starts
 
 Each problem below was found by reasoning about interleavings, and has a test in `WorkerTest`, `DataDirectoryTest` or
-`LeaseProtocolTest`. The protocol is not model-checked.
+`LeaseProtocolTest`. [The review](lease-protocol-review.md) later changed several of these decisions.
 
 ## A late dispatch after the build's report has committed
 Remembering every build id is unbounded. Refusing ids below the highest started one drops reordered dispatches. Forgetting an
@@ -25,7 +25,3 @@ session. The directory lock proves that the predecessor has exited. The file nam
 that a copy does not close the original's session; a cloned machine image with the same worker name defeats this. With all
 7 processes killed during a replay, the slowest acknowledgement took 6.1 s. 836 builds were lost against a budget of 800:
 the slots of the first closed session can be funded on dead sessions that are still open.
-
-## Open problem
-The lease duration is local configuration. A new leader with a shorter one expires sessions before their leases end. The fix
-is to record the duration in `OpenSession`.
