@@ -16,6 +16,14 @@ public interface Planner {
     void observeTransition(Transition transition);
 
     /**
+     * Does a small part of the next round's work, and returns whether none remains. Calling it is optional, under the
+     * conditions of {@link #planRound}. It lets the caller apply other commands between the parts of a long round.
+     */
+    default boolean prepareRound(long nowMs) {
+        return true;
+    }
+
+    /**
      * Returns the commands to apply in order: {@code FailChange}, {@code PreemptBuild} and {@code FundBuild}. After a
      * round that was not empty, another round may have more.
      */

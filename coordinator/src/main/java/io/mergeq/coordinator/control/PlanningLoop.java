@@ -10,12 +10,16 @@ final class PlanningLoop {
     /** The delay after a round none of whose commands took effect, unless the queue changes sooner. */
     static final long RETRY_DELAY_MS = 100;
 
+    /** Bounds the preparation of a round, which other commands could otherwise extend without end. */
+    static final long MAX_PREPARATION_MS = 100;
+
     private final EventLoop loop;
     private final QueueClock clock;
     private final Planner planner;
     private final CommandExecutor commands;
     private EventLoop.Timer timer = () -> {};
     private int inFlightCommandCount;
+    private boolean preparing;
     private boolean roundRequested;
     private boolean stopped;
 
@@ -30,7 +34,7 @@ final class PlanningLoop {
     void requestRound() {
         if (!roundRequested) {
             roundRequested = true;
-            if (inFlightCommandCount == 0) {
+            if (inFlightCommandCount == 0 && !preparing) {
                 scheduleRound(0);
             }
         }
@@ -44,7 +48,17 @@ final class PlanningLoop {
     private void scheduleRound(long delayMs) {
         timer.cancel();
         if (!stopped) {
-            timer = loop.scheduleTask(delayMs, this::runRound);
+            timer = loop.scheduleTask(delayMs, () -> prepareRound(loop.getNowMs() + MAX_PREPARATION_MS));
+        }
+    }
+
+    /** Runs each part of the preparation as its own task, so that a request waits for a part and not for the round. */
+    private void prepareRound(long deadlineMs) {
+        preparing = !planner.prepareRound(clock.getNowMs()) && loop.getNowMs() < deadlineMs;
+        if (preparing) {
+            timer = loop.scheduleTask(0, () -> prepareRound(deadlineMs));
+        } else {
+            runRound();
         }
     }
 

@@ -51,6 +51,16 @@ final class RebuildingPlanner implements Planner {
     }
 
     @Override
+    public boolean prepareRound(long nowMs) {
+        try {
+            return delegate == null || delegate.prepareRound(nowMs);
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+            return true;
+        }
+    }
+
+    @Override
     public List<Command> planRound(long nowMs) {
         try {
             Planner planner = getOrCreatePlanner();
