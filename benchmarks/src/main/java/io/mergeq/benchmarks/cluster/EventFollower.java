@@ -32,8 +32,8 @@ final class EventFollower {
         List<ReceivedEntry> entries = result.join();
         HistoryChecker checker = HistoryChecker.forCluster(CHECK_TOLERANCE_S);
         entries.forEach(received -> checker.checkEntry(received.entry()));
-        Violation violation = checker.finishCheck().violation();
-        if (violation != null && violation.location().startsWith("event")) {
+        Violation violation = checker.getReport().violation();
+        if (violation != null) {
             throw new IllegalStateException(violation.toString());
         }
         return entries;

@@ -82,6 +82,9 @@ final class OpenLoopClient {
             }
         } catch (ApiException e) {
             if (e.getCode() != ErrorCode.CHANGE_FINAL) {
+                if (failureCount.sum() == 0) {
+                    System.err.println("first failed request: " + step.id() + ": " + e.getMessage());
+                }
                 return recordFailure();
             }
         }

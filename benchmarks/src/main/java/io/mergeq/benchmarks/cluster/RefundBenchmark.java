@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,9 +32,12 @@ import picocli.CommandLine.Option;
         description = "Measure the time from a failed build until the slots of its dependents run new builds.")
 public final class RefundBenchmark implements Callable<Integer> {
     private static final int WORKER_COUNT = 8;
-    private static final double DEFECTIVE_DURATION_S = 0.25;
-    private static final double DEPENDENT_DURATION_S = 0.75;
+    private static final double DEFECTIVE_DURATION_S = 0.2;
+    private static final double DEPENDENT_DURATION_S = 0.55;
     private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(30);
+    /** The planner would otherwise learn that every change like the defective one fails, and fund nothing on it. */
+    private static final int SOUND_CHANGES_PER_TRIAL = 50;
+
     private static final int POLL_INTERVAL_MS = 50;
 
     @Mixin
@@ -41,6 +45,9 @@ public final class RefundBenchmark implements Callable<Integer> {
 
     @Option(names = "--dependents", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int dependentCount = 200;
+
+    @Option(names = "--one-target", description = "Give all changes one target, so that the dependents conflict too.")
+    private boolean oneTarget;
 
     @Option(names = "--warmup-trials", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int warmupCount = 20;
@@ -85,19 +92,45 @@ public final class RefundBenchmark implements Callable<Integer> {
 
     /** Returns the event cursor at the end of the trial. */
     private int runTrial(List<QueueClient> clients, String defectiveId) throws InterruptedException {
-        List<String> targets = IntStream.range(0, dependentCount)
-                .mapToObj(index -> defectiveId + "-" + index)
+        submitConcurrently(
+                clients,
+                IntStream.range(0, SOUND_CHANGES_PER_TRIAL)
+                        .mapToObj(index -> "sound" + index + "-" + defectiveId)
+                        .map(id -> createRequest(id, listTargets(id), DEFECTIVE_DURATION_S, List.of())));
+        awaitIdleQueue(clients.get(0));
+        List<String> targets = listTargets(defectiveId);
+        clients.get(0)
+                .submitChange(
+                        createRequest(defectiveId, targets, DEFECTIVE_DURATION_S, List.of(Defect.of(targets.get(0)))));
+        submitConcurrently(
+                clients,
+                IntStream.range(0, dependentCount)
+                        .mapToObj(index -> createRequest(
+                                defectiveId + "-" + index,
+                                List.of(targets.get(index)),
+                                DEPENDENT_DURATION_S,
+                                List.of())));
+        return awaitIdleQueue(clients.get(0));
+    }
+
+    private List<String> listTargets(String id) {
+        return IntStream.range(0, dependentCount)
+                .mapToObj(index -> id + "-" + (oneTarget ? 0 : index))
                 .toList();
-        QueueClient client = clients.get(0);
-        client.submitChange(
-                createRequest(defectiveId, targets, DEFECTIVE_DURATION_S, List.of(Defect.of(targets.get(0)))));
-        new OpenLoopClient(clients)
-                .sendRequests(
-                        targets.stream()
-                                .map(id -> new RequestSchedule.Step(
-                                        0, id, createRequest(id, List.of(id), DEPENDENT_DURATION_S, List.of())))
-                                .toList(),
-                        0);
+    }
+
+    private static void submitConcurrently(List<QueueClient> clients, Stream<SubmitRequest> requests) {
+        OpenLoopClient submitter = new OpenLoopClient(clients);
+        submitter.sendRequests(
+                requests.map(request -> new RequestSchedule.Step(0, request.id(), request))
+                        .toList(),
+                0);
+        if (submitter.getFailureCount() > 0) {
+            throw new IllegalStateException(submitter.getFailureCount() + " submissions failed");
+        }
+    }
+
+    private static int awaitIdleQueue(QueueClient client) throws InterruptedException {
         for (long waitedMs = 0; waitedMs < TRIAL_TIMEOUT.toMillis(); waitedMs += POLL_INTERVAL_MS) {
             Thread.sleep(POLL_INTERVAL_MS);
             QueueSummary queue = client.getQueueSummary();
@@ -105,7 +138,7 @@ public final class RefundBenchmark implements Callable<Integer> {
                 return Math.toIntExact(queue.eventCursor());
             }
         }
-        throw new IllegalStateException("the trial of " + defectiveId + " did not end within " + TRIAL_TIMEOUT);
+        throw new IllegalStateException("the queue did not become idle within " + TRIAL_TIMEOUT);
     }
 
     private static String getDefectiveId(int trial) {
