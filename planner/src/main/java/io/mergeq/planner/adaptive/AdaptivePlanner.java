@@ -7,7 +7,6 @@ import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
@@ -21,22 +20,23 @@ import io.mergeq.planner.prior.DurationPrior;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The default policy. The {@link OutcomeModel} gives probabilities, one {@link CandidateStream} per head yields builds
- * best first, and the {@link ValueAllocator} spends the budget.
- *
- * <p>Streams and heaps persist between rounds. A round re-evaluates the heads that events have touched, and those whose
- * evaluation has aged, because values rise as changes wait.
+ * best first, and the {@link ValueAllocator} spends the budget. Streams and heaps persist between rounds; the
+ * {@link EvaluationSchedule} says which heads a round updates.
  */
 public final class AdaptivePlanner implements Planner {
+    private static final long MIN_IDLE_ROUND_INTERVAL_MS = 20;
+
+    // One step of preparation takes a fraction of a millisecond. Its work is counted in dependency edges.
+    private static final int CURVE_EDGES_PER_STEP = 10_000;
+    private static final int EVALUATED_EDGES_PER_STEP = 2_000;
+    private static final int EDGES_PER_EVALUATION = 40;
+
     private final QueueView queue;
     private final FailurePriors priors = new FailurePriors();
     private final DurationPrior durations = new DurationPrior();
@@ -45,33 +45,24 @@ public final class AdaptivePlanner implements Planner {
     private final DelayCostModel costs = new DelayCostModel(durations, latencies);
     private final ValueAllocator allocator = new ValueAllocator();
     private final FailureAdvisor failures = new FailureAdvisor();
-    private final Map<ChangeId, Head> heads = new LinkedHashMap<>();
-    private final PriorityQueue<Head> staleHeads = new PriorityQueue<>(Head.QUEUE_ORDER);
+    private final EvaluationSchedule schedule = new EvaluationSchedule();
+    private final HeadGraph graph = new HeadGraph();
 
     /** The cancelling builds whose slots will soon be free. */
     private final Set<BuildId> cancellingBuilds = new HashSet<>();
 
-    private List<Head> sweptHeads = List.of();
-    private int sweepIndex;
-    private long sweepStartMs = Long.MIN_VALUE / 2;
-    private long lastRoundMs;
+    /** The heads that the commands of the previous round concern. */
+    private final List<Head> proposedHeads = new ArrayList<>();
+
+    private boolean urgencyChanged;
+    private long roundTimeMs;
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
+        this.roundTimeMs = queue.getTimeMs();
         recentOutcomes.forEach(this::learnOutcome);
         queue.getPendingChanges().forEach(this::addHead);
-        for (Head head : heads.values()) {
-            for (Build build : head.change.getConclusiveBuilds()) {
-                head.builds.add(TrackedBuild.of(build, head));
-                if (isSelfContained(build.getRecord())) {
-                    observeResult(
-                            build.getSpec(),
-                            Objects.requireNonNull(build.getRecord().completion())
-                                    .report());
-                }
-            }
-            head.change.getRunningBuilds().forEach(build -> head.builds.add(TrackedBuild.of(build, head)));
-        }
+        graph.getHeads().forEach(this::restoreBuilds);
     }
 
     @Override
@@ -83,76 +74,80 @@ public final class AdaptivePlanner implements Planner {
                     addHead(change);
                 }
             } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-                learnOutcome(resolved.outcome());
-                removeHead(resolved.outcome());
+                observeOutcome(resolved.outcome());
             } else if (event instanceof QueueEvent.BuildFunded funded) {
-                Head head = Objects.requireNonNull(heads.get(funded.build().head()));
-                head.builds.add(TrackedBuild.of(
-                        Objects.requireNonNull(queue.getLedger()
-                                .findChargedBuild(funded.build().id())),
-                        head));
-                markStale(head);
+                observeFunding(funded.build());
             } else if (event instanceof QueueEvent.BuildCancelRequested request) {
                 if (request.reason() != CancelReason.SESSION_SUSPECTED) {
                     cancellingBuilds.add(request.build().id());
                 }
-                markStale(heads.get(request.build().head()));
+                markHeadDue(request.build());
             } else if (event instanceof QueueEvent.BuildFinished finished) {
+                // A refuted build may have failed because of a change that has left the model, so only its pass counts.
                 if (!cancellingBuilds.remove(finished.build().id())
                         || finished.report().result() == BuildResult.PASSED) {
                     observeResult(finished.build(), finished.report());
                 }
-                if (finished.report().result() != BuildResult.CANCELLED) {
-                    markStale(heads.get(finished.build().head()));
-                }
             } else if (event instanceof QueueEvent.UrgencyChanged) {
-                sweepStartMs = Long.MIN_VALUE / 2;
+                urgencyChanged = true;
             }
+        }
+        // A follower never plans, so nothing else would drain the model's and the schedule's work lists.
+        if (transition.timeMs() - roundTimeMs > 10 * MIN_IDLE_ROUND_INTERVAL_MS + durations.getMeanMs()) {
+            roundTimeMs = transition.timeMs();
+            updateBeliefs();
+            schedule.removeResolvedHeads();
+            failures.proposeFailures();
         }
     }
 
     @Override
     public List<Command> planRound(long nowMs) {
-        lastRoundMs = nowMs;
-        updateBeliefs();
-        advanceSweep(nowMs);
-        markOldestHead();
-        for (Head head = staleHeads.poll(); head != null; head = staleHeads.poll()) {
-            head.stale = false;
-            if (!head.resolved) {
-                evaluateHead(head, nowMs);
-            }
+        boolean prepared = false;
+        while (!prepared) {
+            prepared = prepareRound(nowMs);
         }
         // Failures go in a round of their own, because they change which paths exist.
         List<Command> commands = failures.proposeFailures();
         return commands.isEmpty()
-                ? allocator.allocateSlots(queue.getLedger(), cancellingBuilds.size(), this::markStale)
+                ? allocator.allocateSlots(
+                        queue.getLedger(), cancellingBuilds.size(), this::evaluateHead, proposedHeads::add)
                 : commands;
     }
 
     @Override
     public long getNextRoundAtMs() {
-        return heads.isEmpty() ? Long.MAX_VALUE : lastRoundMs + Math.max(20, Math.round(getSweepPeriodMs() / 2));
+        return graph.getHeads().isEmpty()
+                ? Long.MAX_VALUE
+                : roundTimeMs + Math.max(MIN_IDLE_ROUND_INTERVAL_MS, Math.round(getSweepPeriodMs() / 2));
     }
 
     @Override
     public double getLandProbability(PendingChange change) {
         updateBeliefs();
         double probability = 1;
-        for (Head head = heads.get(change.getId()); head != null; head = head.parent) {
+        for (Head head = graph.findHead(change.getId()); head != null; head = head.parent) {
             probability *= head.belief.getSoundProbability() * (1 - getCancelProbability(head, queue.getTimeMs()));
         }
         return probability;
     }
 
-    private void updateBeliefs() {
-        model.updateBeliefs(belief -> markStale(heads.get(belief.getId())));
+    private void addHead(PendingChange change) {
+        Head head = graph.addHead(change, model.addChange(change));
+        costs.initializeCurve(head, queue.getTimeMs());
+        schedule.markDue(head);
     }
 
-    private void learnOutcome(ChangeOutcome outcome) {
-        priors.learnOutcome(outcome);
-        durations.learnOutcome(outcome);
-        latencies.learnOutcome(outcome);
+    private void restoreBuilds(Head head) {
+        for (Build build : head.change.getConclusiveBuilds()) {
+            head.builds.add(new TrackedBuild(build, head));
+            if (isSelfContained(build.getRecord())) {
+                observeResult(
+                        build.getSpec(),
+                        Objects.requireNonNull(build.getRecord().completion()).report());
+            }
+        }
+        head.change.getRunningBuilds().forEach(build -> head.builds.add(new TrackedBuild(build, head)));
     }
 
     /** Returns whether the result of {@code build} can be interpreted without the changes that have left the queue. */
@@ -162,100 +157,143 @@ public final class AdaptivePlanner implements Planner {
                 : build.failedTargets().stream().noneMatch(build::isContradictedOn);
     }
 
+    private void learnOutcome(ChangeOutcome outcome) {
+        if (K.usePriors > 0) {
+            priors.learnOutcome(outcome);
+        }
+        durations.learnOutcome(outcome);
+        latencies.learnOutcome(outcome);
+    }
+
+    private void observeOutcome(ChangeOutcome outcome) {
+        learnOutcome(outcome);
+        model.removeChange(outcome);
+        Head head = graph.findHead(outcome.spec().id());
+        if (head == null) {
+            return;
+        }
+        double surprise = Math.abs((outcome.isLanded() ? 1 : 0) - head.getLandProbability());
+        for (Head dependent : head.dependents) {
+            schedule.addDrift(dependent, surprise);
+            failures.scheduleCheck(dependent);
+        }
+        allocator.removeHead(head);
+        graph.removeHead(head);
+    }
+
+    private void observeFunding(BuildSpec spec) {
+        Head head = graph.findHead(spec.head());
+        Build build = queue.getLedger().findChargedBuild(spec.id());
+        if (head == null || build == null) {
+            return;
+        }
+        head.builds.add(new TrackedBuild(build, head));
+        if (head.proposedBuildCount > 0) {
+            head.proposedBuildCount--;
+        } else {
+            schedule.markDue(head);
+        }
+    }
+
     private void observeResult(BuildSpec build, BuildReport report) {
         if (report.result() == BuildResult.PASSED) {
             model.observePass(build);
         } else if (report.result() == BuildResult.FAILED) {
             model.observeFailure(build, report.failedTargets());
         }
+        markHeadDue(build);
     }
 
-    private void addHead(PendingChange change) {
-        List<Head> dependencies = new ArrayList<>(change.getDependencies().size());
-        change.getDependencies()
-                .forEach(dependency -> dependencies.add(Objects.requireNonNull(heads.get(dependency.getId()))));
-        PendingChange parent = change.getPendingParent();
-        Head head = new Head(
-                change, model.addChange(change), dependencies, parent == null ? null : heads.get(parent.getId()));
-        dependencies.forEach(dependency -> dependency.dependents.add(head));
-        heads.put(change.getId(), head);
-        costs.initializeCurve(head, queue.getTimeMs());
-        markStale(head);
-    }
-
-    private void removeHead(ChangeOutcome outcome) {
-        model.removeChange(outcome);
-        Head head = heads.remove(outcome.spec().id());
-        if (head == null) {
-            return;
+    private void markHeadDue(BuildSpec build) {
+        Head head = graph.findHead(build.head());
+        if (head != null) {
+            schedule.markDue(head);
         }
-        head.resolved = true;
-        allocator.removeHead(head);
-        failures.scheduleCheck(head);
-        head.dependencies.forEach(dependency -> dependency.dependents.remove(head));
-        for (Head dependent : head.dependents) {
-            dependent.dependencies.remove(head);
-            dependent.builds.forEach(build -> build.excluded().remove(head));
-            if (dependent.parent == head) {
-                dependent.parent = null;
+    }
+
+    private void updateBeliefs() {
+        model.updateBeliefs(belief -> {
+            Head head = Objects.requireNonNull(graph.findHead(belief.getId()));
+            schedule.addDrift(head, 3 * publishProbability(head));
+            failures.scheduleCheck(head);
+        });
+    }
+
+    public boolean prepareRound(long nowMs) {
+        roundTimeMs = nowMs;
+        for (Head head : proposedHeads) {
+            if (head.proposedBuildCount > 0) {
+                // Its stream has advanced past a command that was rejected or dropped.
+                head.proposedBuildCount = 0;
+                schedule.markDue(head);
             }
-            markStale(dependent);
         }
-        head.dependencies.clear();
-        head.dependents.clear();
-        head.builds.clear();
-        head.candidates = null;
-    }
-
-    private void markStale(@Nullable Head head) {
-        if (head != null && !head.stale) {
-            head.stale = true;
-            staleHeads.add(head);
+        proposedHeads.clear();
+        updateBeliefs();
+        if (!costs.continueRecomputation(CURVE_EDGES_PER_STEP)) {
+            return false;
         }
-    }
-
-    private void markOldestHead() {
-        Head head = heads.isEmpty() ? null : heads.values().iterator().next();
-        if (head != null && !head.oldest) {
-            head.oldest = true;
-            markStale(head);
+        if (schedule.advanceSweep(roundTimeMs, getSweepPeriodMs()) || urgencyChanged) {
+            startSweep();
+            return false;
         }
+        Head oldest =
+                graph.getHeads().isEmpty() ? null : graph.getHeads().iterator().next();
+        if (oldest != null && !oldest.oldest) {
+            oldest.oldest = true;
+            schedule.markDue(oldest);
+        }
+        for (int remaining = EVALUATED_EDGES_PER_STEP; remaining > 0; ) {
+            Head head = schedule.pollDueHead();
+            if (head == null) {
+                return true;
+            }
+            evaluateHead(head);
+            remaining -= EDGES_PER_EVALUATION + head.dependencies.size();
+        }
+        return false;
     }
 
     private double getSweepPeriodMs() {
-        return K.refresh * costs.getTimeScaleMs();
+        return Math.max(MIN_IDLE_ROUND_INTERVAL_MS, K.refresh * costs.getTimeScaleMs());
     }
 
-    /** Marks heads stale at an even pace, so that each is re-evaluated once per period and no round takes them all. */
-    private void advanceSweep(long nowMs) {
-        double progress = Math.min(1, (nowMs - sweepStartMs) / getSweepPeriodMs());
-        while (sweepIndex < progress * sweptHeads.size()) {
-            markStale(sweptHeads.get(sweepIndex++));
+    private void startSweep() {
+        List<Head> heads = List.copyOf(graph.getHeads());
+        if (!heads.isEmpty()) {
+            durations.learnLowerBound(
+                    (double) (roundTimeMs - heads.get(0).change.getAcceptedAtMs()));
         }
-        if (progress == 1) {
-            queue.getLedger().getChargedBuilds().stream()
-                    .findFirst()
-                    .ifPresent(build -> durations.learnLowerBound(
-                            (double) (nowMs - build.getSpec().fundedAtMs())));
-            sweptHeads = List.copyOf(heads.values());
-            sweepIndex = 0;
-            sweepStartMs = nowMs;
-            costs.recomputeCurves(sweptHeads, nowMs);
+        schedule.startSweep(heads, roundTimeMs);
+        costs.tailWeight = Math.pow(K.refPrice / allocator.getMeanPrice(), K.useAdapt);
+        costs.startRecomputation(heads, roundTimeMs);
+        if (urgencyChanged) {
+            urgencyChanged = false;
+            heads.forEach(schedule::markDue);
         }
     }
 
-    private void evaluateHead(Head head, long nowMs) {
-        head.cancelProbability = getCancelProbability(head, nowMs);
-        if (head.publishProbability()) {
-            head.dependents.forEach(this::markStale);
-        }
-        head.durationMs = durations.predictDurationMs(head.change, nowMs);
-        head.builds.removeIf(build -> !build.isRelevant());
-        CandidateStream stream = new CandidateStream(head, costs, nowMs);
+    private void evaluateHead(Head head) {
+        head.cancelProbability = getCancelProbability(head, roundTimeMs);
+        publishProbability(head);
+        head.markEvaluated(roundTimeMs);
+        head.durationMs = durations.predictDurationMs(head.change, roundTimeMs);
+        CandidateStream stream = new CandidateStream(head, costs, durations, roundTimeMs);
         head.candidates = stream;
-        costs.updateForecast(head, stream.getPaths(), nowMs);
+        costs.updateForecast(head, stream.getPaths(), roundTimeMs);
         allocator.updateHead(head, stream);
         failures.scheduleCheck(head);
+    }
+
+    /** Passes the current land probability of {@code head} to its dependents, and returns how far it has moved. */
+    private double publishProbability(Head head) {
+        double previous = head.getLandProbability();
+        if (!head.publishProbability()) {
+            return 0;
+        }
+        double drift = Math.abs(head.getLandProbability() - previous);
+        head.dependents.forEach(dependent -> schedule.addDrift(dependent, drift));
+        return drift;
     }
 
     private double getCancelProbability(Head head, long nowMs) {

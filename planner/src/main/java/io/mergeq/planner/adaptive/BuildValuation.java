@@ -21,6 +21,7 @@ final class BuildValuation {
     private final Head head;
     private final ChangeBelief belief;
     private final double decisionRate;
+    private double relevance;
     private final double informationRate;
     private final double suspicionUncertainty;
     private final boolean isUncertain;
@@ -36,7 +37,7 @@ final class BuildValuation {
         this.head = head;
         this.belief = head.belief;
         double scaleMs = costs.getTimeScaleMs();
-        double relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
+        relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
         relevance *= Math.pow(scaleMs / head.durationMs, Math.log(K.durationPower));
         double finishMs = nowMs + head.durationMs;
         this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + K.lookahead * scaleMs);
@@ -66,6 +67,11 @@ final class BuildValuation {
         return new FundedPath(excluded, probability, Math.min(1, clarity) * (1 - K.refuteShare * (1 - probability)));
     }
 
+    /** Returns whether a conflict of the head could go undetected although the builds added so far finish. */
+    boolean mayMissConflict() {
+        return isUncertain && conflictMissProbability > 0.3;
+    }
+
     /** Returns the value of one more build of {@code path}. */
     double getPathValue(FundedPath path) {
         if (path.decided) {
@@ -81,18 +87,25 @@ final class BuildValuation {
         double decidingProbability = Math.pow(path.probability, K.gamma) * getNeedProbability(path);
         double revealed = getRevealedProbability(path.clarity)
                 + K.conflictInfo
-                        * belief.getUntestedConflictProbability()
+                        * (belief.getUntestedConflictProbability()
+                                + suspicionUncertainty * belief.getConflictBlameShare())
                         * getDetectionGain(conflictMissProbability, path.clarity);
-        return (decidingProbability * decisionRate + revealed * informationRate)
-                / (1 - decidingProbability + K.oddsFloor);
+        return getDecisionValue(decidingProbability)
+                + revealed * informationRate / (1 - decidingProbability + K.oddsFloor);
     }
 
     double getDecisionValue(double decidingProbability) {
-        return decidingProbability * decisionRate / (1 - decidingProbability + K.oddsFloor);
+        return decidingProbability
+                * (decisionRate + relevance * K.floorWeight * Math.pow(decidingProbability, K.floorPower))
+                / (1 - decidingProbability + K.oddsFloor);
     }
 
     double getProbeValue() {
-        return K.probe * getRevealedProbability(1) * informationRate / (1 + K.oddsFloor);
+        return (expectedResultCount > 0 ? K.pairCost : 1)
+                * K.probe
+                * getRevealedProbability(1)
+                * informationRate
+                / (1 + K.oddsFloor);
     }
 
     void addPathBuild(FundedPath path) {
@@ -131,7 +144,8 @@ final class BuildValuation {
         double defect = belief.getUntestedDefectProbability();
         double flake =
                 Math.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
-        return (defect + suspicionUncertainty) * getDetectionGain(defectMissProbability, clarity)
+        return (defect + suspicionUncertainty * (1 - belief.getConflictBlameShare()))
+                        * getDetectionGain(defectMissProbability, clarity)
                 + K.ambiguity * flake * clarity * Math.min(1, expectedResultCount) * getSecondResultNeed();
     }
 

@@ -8,6 +8,7 @@ import io.mergeq.core.BuildState;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.planner.K;
+import io.mergeq.planner.prior.DurationPrior;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CandidateStream {
     private final Head head;
     private final long nowMs;
+    private final DurationPrior durations;
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final @Nullable FailureScope scope;
@@ -35,25 +37,31 @@ final class CandidateStream {
     private @Nullable Build worstBuild;
     private double worstValue = Double.POSITIVE_INFINITY;
 
-    CandidateStream(Head head, DelayCostModel costs, long nowMs) {
+    CandidateStream(Head head, DelayCostModel costs, DurationPrior durations, long nowMs) {
         this.head = head;
         this.nowMs = nowMs;
-        this.scope = FailureScope.find(head);
+        this.durations = durations;
+        head.untestedRiskFactor = 1;
+        this.scope = K.useScope > 0 ? FailureScope.find(head) : null;
         this.distribution = new PathDistribution(head, head.dependencies);
         this.valuation = new BuildValuation(head, costs, nowMs);
         head.nextResultAtMs = Double.POSITIVE_INFINITY;
         for (TrackedBuild tracked : head.builds) {
-            BuildRecord record = tracked.build().getRecord();
+            BuildRecord record = tracked.getBuild().getRecord();
             if (record.result() == BuildResult.PASSED) {
-                getPath(tracked.excluded()).decided = true;
-            } else if (record.result() == BuildResult.FAILED && tracked.build().isEligibleForLanding()) {
-                getPath(tracked.excluded()).failureCount++;
+                getPath(tracked.getExcluded()).decided = true;
+            } else if (record.result() == BuildResult.FAILED
+                    && tracked.getBuild().isEligibleForLanding()) {
+                getPath(tracked.getExcluded()).failureCount++;
             }
         }
         for (TrackedBuild tracked : head.builds) {
-            if (tracked.build().getRecord().state() == BuildState.RUNNING) {
+            if (tracked.getBuild().getRecord().state() == BuildState.RUNNING) {
                 addRunningBuild(tracked);
             }
+        }
+        if (K.useIsolation > 0 && valuation.mayMissConflict()) {
+            addIsolatingPath();
         }
         selectBest();
     }
@@ -91,9 +99,27 @@ final class CandidateStream {
         return paths;
     }
 
+    /** Adds the path that omits every suspect that could fail the build, and so tests only the head's own conflicts. */
+    private void addIsolatingPath() {
+        List<Head> excluded = new ArrayList<>();
+        boolean omitsLikelyLanding = false;
+        for (Head dependency : head.dependencies) {
+            if (dependency.getLandProbability() < 0.5
+                    || (dependency.parent != null && excluded.contains(dependency.parent))) {
+                excluded.add(dependency);
+            } else if (dependency.suspect && head.belief.getKnownExposure(dependency.belief) > K.isolate) {
+                excluded.add(dependency);
+                omitsLikelyLanding = true;
+            }
+        }
+        if (omitsLikelyLanding && distribution.getProbability(excluded) > 0) {
+            getPath(excluded);
+        }
+    }
+
     private void addRunningBuild(TrackedBuild tracked) {
-        Build build = tracked.build();
-        FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.excluded());
+        Build build = tracked.getBuild();
+        FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Math.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         // Preemption forfeits the elapsed time and saves only the remaining time.
@@ -113,6 +139,10 @@ final class CandidateStream {
             worstBuild = build;
         }
         addBuild(path, build.getKind(), nowMs + remainingMs);
+        double clarity = path == null ? 1 : path.clarity;
+        head.untestedRiskFactor = Math.min(
+                head.untestedRiskFactor,
+                1 - K.useSurvival * 0.9 * clarity * (1 - durations.getSurvivalRatio(elapsedMs)));
     }
 
     private void addBuild(@Nullable FundedPath path, BuildKind kind, double finishMs) {

@@ -27,6 +27,10 @@ final class DelayCostModel {
     private double tailLatencyMs = 1;
 
     private long gridOriginMs;
+    private List<Head> recomputedHeads = List.of();
+    private int recomputationStep;
+    double tailWeight = 1;
+    private final java.util.SplittableRandom random = new java.util.SplittableRandom(1);
 
     DelayCostModel(DurationPrior durations, LatencyWindow latencies) {
         this.durations = durations;
@@ -43,13 +47,12 @@ final class DelayCostModel {
         DelayCurve curve = head.delayCurve;
         return interpolate(curve.ownRate, curve.ready, timeMs)
                 + interpolate(curve.descendantRate, curve.ready, timeMs)
-                + K.floorWeight
                 + K.floorTail * (getLatencyRate(head, timeMs) - K.linear);
     }
 
     /** Returns the cost rate of the deciding builds of the dependents of {@code head} finishing after {@code timeMs}. */
     double getInformationRate(Head head, double timeMs) {
-        return interpolate(head.delayCurve.descendantRate, head.delayCurve.ready, timeMs)
+        return K.lateInfo * interpolate(head.delayCurve.descendantRate, head.delayCurve.ready, timeMs)
                 + K.infoFloor
                         * 10
                         * Math.pow(
@@ -57,17 +60,32 @@ final class DelayCostModel {
                                 K.dependentPower);
     }
 
-    /** Moves the grid to {@code nowMs} and recomputes every curve. {@code heads} is in queue order. */
-    void recomputeCurves(List<Head> heads, long nowMs) {
+    /** Moves the grid to {@code nowMs}, and schedules the recomputation of every curve. {@code heads} is in queue order. */
+    void startRecomputation(List<Head> heads, long nowMs) {
         gridOriginMs = nowMs;
         timeScaleMs = durations.getMeanMs();
 
         tailLatencyMs =
                 K.tailScale * latencies.getQuantileMs(K.tailQuantile, 2.2 * timeScaleMs) + K.tailOffset * timeScaleMs;
-        heads.forEach(this::computeForward);
-        for (int index = heads.size() - 1; index >= 0; index--) {
-            computeBackward(heads.get(index));
+        recomputedHeads = heads;
+        recomputationStep = 0;
+    }
+
+    /** Continues the forward and backward passes for about {@code edgeCount} edges, and returns whether they are complete. */
+    boolean continueRecomputation(int edgeCount) {
+        int headCount = recomputedHeads.size();
+        for (int remaining = edgeCount; remaining > 0 && recomputationStep < 2 * headCount; recomputationStep++) {
+            if (recomputationStep < headCount) {
+                Head head = recomputedHeads.get(recomputationStep);
+                computeForward(head);
+                remaining -= POINT_COUNT + head.dependencies.size();
+            } else {
+                Head head = recomputedHeads.get(2 * headCount - 1 - recomputationStep);
+                computeBackward(head);
+                remaining -= POINT_COUNT + head.dependents.size();
+            }
         }
+        return recomputationStep == 2 * headCount;
     }
 
     /** Computes the curve of a new head, which has no dependents, on the current grid. */
@@ -118,6 +136,7 @@ final class DelayCostModel {
 
     private void computeForward(Head head) {
         DelayCurve curve = head.delayCurve;
+        sampleRollouts(head);
         Arrays.fill(curve.unblocked, 1);
         for (Head dependency : head.dependencies) {
             DelayCurve other = dependency.delayCurve;
@@ -129,7 +148,40 @@ final class DelayCostModel {
             double timeMs = getGridTimeMs(point);
             curve.ready[point] = K.readyFloor + (1 - K.readyFloor) * getReadyProbability(curve, timeMs);
             curve.unblocked[point] = Math.max(1e-30, curve.unblocked[point] * curve.ready[point]);
+            if (curve.rollouts.length > 0) {
+                int count = 0;
+                for (float finalMs : curve.rollouts) {
+                    count += finalMs <= timeMs - gridOriginMs ? 1 : 0;
+                }
+                curve.unblocked[point] = (count + 0.01) / curve.rollouts.length;
+            }
             curve.ownRate[point] = curve.unblocked[point] * getLatencyRate(head, timeMs);
+        }
+    }
+
+    /** Samples when the head becomes final: its own ready time, or the latest final time of a dependency. */
+    private void sampleRollouts(Head head) {
+        DelayCurve curve = head.delayCurve;
+        if (curve.rollouts.length == 0) {
+            return;
+        }
+        for (int index = 0; index < curve.rollouts.length; index++) {
+            double draw = random.nextDouble() - curve.decidedProbability;
+            double readyMs = draw < 0 || random.nextDouble() < K.readyFloor
+                    ? (double) gridOriginMs
+                    : draw < curve.runningProbability
+                            ? curve.runningFinishMs
+                            : draw < curve.runningProbability + curve.nextProbability
+                                    ? curve.nextFinishMs
+                                    : curve.laterFinishMs;
+            readyMs += random.nextDouble() < head.belief.getFlakeProbability() && draw >= 0 ? 0.6 * head.durationMs : 0;
+            curve.rollouts[index] =
+                    (float) (readyMs - gridOriginMs + (random.nextDouble() - 0.5) * 5 * K.spread * timeScaleMs);
+        }
+        for (Head dependency : head.dependencies) {
+            for (int index = 0; index < curve.rollouts.length; index++) {
+                curve.rollouts[index] = Math.max(curve.rollouts[index], dependency.delayCurve.rollouts[index]);
+            }
         }
     }
 
@@ -172,7 +224,8 @@ final class DelayCostModel {
     }
 
     private double getLatencyRate(double latencyMs) {
-        return K.linear + K.tail / (1 + Math.exp((tailLatencyMs - latencyMs) / (K.tailWidth * timeScaleMs)));
+        return K.linear
+                + tailWeight * K.tail / (1 + Math.exp((tailLatencyMs - latencyMs) / (K.tailWidth * timeScaleMs)));
     }
 
     /** A piecewise linear approximation of the logistic function. */

@@ -1,5 +1,7 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.planner.K;
+
 /** One head's values on the time grid of the {@link DelayCostModel}, and the forecast that they come from. */
 final class DelayCurve {
     static final int POINT_COUNT = 8;
@@ -15,6 +17,8 @@ final class DelayCurve {
 
     /** The sum of {@link #ownRate} over the head's present and future descendants. */
     final double[] descendantRate = new double[POINT_COUNT];
+
+    final float[] rollouts = new float[(int) K.useRollouts];
 
     double decidedProbability;
     double runningProbability;

@@ -25,12 +25,12 @@ final class FailureScope {
         this.dependencies = new HashSet<>(scoped);
         this.distribution = new PathDistribution(head, scoped);
         for (TrackedBuild tracked : head.builds) {
-            BuildRecord build = tracked.build().getRecord();
+            BuildRecord build = tracked.getBuild().getRecord();
             boolean decides = target == null
                     ? build.result() == BuildResult.FAILED && !build.isContradicted()
                     : build.failedTargets().contains(target) && !build.isContradictedOn(target);
             if (decides) {
-                decidedPathKeys.add(Head.computePathKey(restrictPath(tracked.excluded())));
+                decidedPathKeys.add(Head.computePathKey(restrictPath(tracked.getExcluded())));
             }
         }
     }

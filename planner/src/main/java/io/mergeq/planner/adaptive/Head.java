@@ -35,13 +35,22 @@ final class Head {
     @Nullable
     CandidateStream candidates;
 
-    boolean stale;
+    boolean due;
+    boolean outdated;
+    double drift;
+
+    /** The builds proposed in the latest round that have not been applied yet. */
+    int proposedBuildCount;
+
     boolean oldest;
     boolean suspect;
     boolean resolved;
     long evaluatedAtMs;
     double durationMs;
     double cancelProbability;
+
+    /** The factor by which running builds that have not failed yet lower the risk of an undiscovered cause. */
+    double untestedRiskFactor = 1;
 
     /** When a running build is expected to say more about this change; infinite if none runs. */
     double nextResultAtMs = Double.POSITIVE_INFINITY;
@@ -73,6 +82,13 @@ final class Head {
         return key;
     }
 
+    void markEvaluated(long nowMs) {
+        evaluatedAtMs = nowMs;
+        outdated = false;
+        drift = 0;
+        builds.removeIf(build -> !build.isRelevant());
+    }
+
     /** Returns the land probability that dependents' streams use. */
     double getLandProbability() {
         return landProbability;
@@ -94,7 +110,14 @@ final class Head {
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
     boolean publishProbability() {
         double own = Math.max(
-                MIN_PROBABILITY, Math.min(1 - MIN_PROBABILITY, belief.getSoundProbability() * (1 - cancelProbability)));
+                MIN_PROBABILITY,
+                Math.min(
+                        1 - MIN_PROBABILITY,
+                        (1
+                                        - belief.getBlameProbability()
+                                        - (1 - belief.getBlameProbability() - belief.getSoundProbability())
+                                                * untestedRiskFactor)
+                                * (1 - cancelProbability)));
         suspect = SuspectGroups.isSuspect(this);
         double joint = Math.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1 && !differs(own, ownProbability) && !differs(joint, landProbability)) {

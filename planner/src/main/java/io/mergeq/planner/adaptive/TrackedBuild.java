@@ -1,30 +1,52 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
+import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A build, with the unresolved dependencies that its tree omits. */
-record TrackedBuild(Build build, List<Head> excluded) {
-    static TrackedBuild of(Build build, Head head) {
-        List<Head> excluded = new ArrayList<>();
-        for (Head dependency : head.dependencies) {
-            if (!build.includesDependency(dependency.change)) {
-                excluded.add(dependency);
-            }
-        }
-        return new TrackedBuild(build, excluded);
+final class TrackedBuild {
+    private final Build build;
+    private final Head head;
+    private @Nullable List<Head> excluded;
+
+    TrackedBuild(Build build, Head head) {
+        this.build = build;
+        this.head = head;
     }
 
-    /** Returns whether the build runs, or has a result that could still decide its head. */
+    Build getBuild() {
+        return build;
+    }
+
+    List<Head> getExcluded() {
+        if (excluded == null) {
+            excluded = new ArrayList<>();
+            if (build.getKind() == BuildKind.PROBE
+                    || !build.getSpec().assumesNotLanded().isEmpty()) {
+                for (Head dependency : head.dependencies) {
+                    if (!build.includesDependency(dependency.change)) {
+                        excluded.add(dependency);
+                    }
+                }
+            }
+        } else {
+            excluded.removeIf(dependency -> dependency.resolved);
+        }
+        return excluded;
+    }
+
+    /** Returns whether the build runs, or has or may yet give a result that could decide its head. */
     boolean isRelevant() {
         BuildRecord record = build.getRecord();
+        boolean mayPass = record.result() == BuildResult.PASSED || record.state() == BuildState.CANCELLING;
         return record.state() == BuildState.RUNNING
                 || record.result() == BuildResult.FAILED
-                || ((record.result() == BuildResult.PASSED || record.state() == BuildState.CANCELLING)
-                        && build.isEligibleForLanding());
+                || (mayPass && build.isEligibleForLanding());
     }
 }

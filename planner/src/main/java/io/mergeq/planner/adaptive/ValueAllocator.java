@@ -9,19 +9,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spends the budget on the most valuable candidates of all heads.
  *
- * <p>A candidate must exceed the price of a slot, which has a floor, so that a slot stays idle sooner than run a
+ * <p>A candidate must exceed the price of a slot. The price has a floor, so that a slot stays idle sooner than run a
  * near-worthless build, and rises as the last slots fill, so that a valuable candidate seldom waits. A running build is
- * preempted when its value has fallen well below that price.
+ * preempted when its value has fallen well below the price and a better candidate waits.
  */
 final class ValueAllocator {
     private final CandidateHeap<HeadEntry> candidates = new CandidateHeap<>();
 
     /** Keyed by negated value, so that the least valuable running build is first. */
     private final CandidateHeap<HeadEntry> runningBuilds = new CandidateHeap<>();
+
+    private double meanLogPrice;
+
+    /** Returns the geometric mean of the price over recent rounds. */
+    double getMeanPrice() {
+        return Math.exp(meanLogPrice);
+    }
 
     void updateHead(Head head, CandidateStream stream) {
         candidates.setPriority(head.fundingEntry, Math.log(stream.getBestValue()));
@@ -33,46 +41,67 @@ final class ValueAllocator {
         runningBuilds.removeEntry(head.preemptionEntry);
     }
 
-    /** Returns the commands of one round, and passes each head that they concern to {@code touchedHeads}. */
-    List<Command> allocateSlots(SlotLedger ledger, int cancellingCount, Consumer<Head> touchedHeads) {
+    /**
+     * Returns the commands of one round.
+     *
+     * @param evaluator brings an outdated head up to date, through {@link #updateHead}
+     * @param fundedHeads receives the head of each proposed build
+     */
+    List<Command> allocateSlots(
+            SlotLedger ledger, int cancellingCount, Consumer<Head> evaluator, Consumer<Head> fundedHeads) {
         List<Command> commands = new ArrayList<>();
         int freeCount = ledger.getFreeSlotCount();
-        int capacity = freeCount + ledger.getChargedBuilds().size();
-        HeadEntry best = candidates.peekBest();
-        for (;
-                best != null && freeCount > 0 && best.getPriority() > getLogPrice(freeCount, capacity);
-                best = candidates.peekBest()) {
-            CandidateStream stream = Objects.requireNonNull(best.head.candidates);
-            commands.add(stream.takeBest());
-            candidates.setPriority(best, Math.log(stream.getBestValue()));
-            runningBuilds.removeEntry(best.head.preemptionEntry);
-            touchedHeads.accept(best.head);
-            freeCount--;
-        }
-        // While a lowered budget drains, a preempted build frees no slot.
-        double logDemand =
-                best == null || capacity > ledger.getBudget() ? Double.NEGATIVE_INFINITY : best.getPriority();
-        int soonFreeCount = freeCount + cancellingCount;
-        for (HeadEntry worst = runningBuilds.peekBest(); worst != null; worst = runningBuilds.peekBest()) {
-            double price = Math.max(
-                    K.minPrice,
-                    Math.exp(
-                            soonFreeCount == 0
-                                    ? logDemand
-                                    : Math.min(logDemand, getLogPrice(soonFreeCount, capacity))));
-            if (-worst.getPriority() * K.hysteresis >= price) {
+        int capacity = Math.max(1, freeCount + ledger.getChargedBuilds().size());
+        for (; freeCount > 0; freeCount--) {
+            Head head = findBestAbove(candidates, getLogPrice(freeCount, capacity), evaluator);
+            if (head == null) {
                 break;
             }
+            CandidateStream stream = Objects.requireNonNull(head.candidates);
+            commands.add(stream.takeBest());
+            candidates.setPriority(head.fundingEntry, Math.log(stream.getBestValue()));
+            head.proposedBuildCount++;
+            fundedHeads.accept(head);
+        }
+        meanLogPrice += (getLogPrice(freeCount, capacity) - meanLogPrice) / (2.0 * capacity + 10);
+        addPreemptions(ledger, freeCount + cancellingCount, capacity, evaluator, commands);
+        return commands;
+    }
+
+    private void addPreemptions(
+            SlotLedger ledger, int soonFreeCount, int capacity, Consumer<Head> evaluator, List<Command> commands) {
+        // While a lowered budget drains, a preempted build frees no slot.
+        Head waiting =
+                capacity > ledger.getBudget() ? null : findBestAbove(candidates, Math.log(K.minPrice), evaluator);
+        double logDemand = waiting == null ? Math.log(K.minPrice) : waiting.fundingEntry.getPriority();
+        int freeCount = soonFreeCount;
+        while (true) {
+            double price = Math.exp(freeCount == 0 ? logDemand : Math.min(logDemand, getLogPrice(freeCount, capacity)));
+            Head head = findBestAbove(runningBuilds, -price / K.hysteresis, evaluator);
+            if (head == null) {
+                return;
+            }
+            runningBuilds.removeEntry(head.preemptionEntry);
             Build build = Objects.requireNonNull(
-                    Objects.requireNonNull(worst.head.candidates).getWorstBuild());
-            runningBuilds.removeEntry(worst);
+                    Objects.requireNonNull(head.candidates).getWorstBuild());
             if (!ledger.getDrainedWorkers().contains(build.getSpec().workerName())) {
                 commands.add(new Command.PreemptBuild(build.getId()));
-                touchedHeads.accept(worst.head);
-                soonFreeCount++;
+                freeCount++;
             }
         }
-        return commands;
+    }
+
+    /** Returns the first head of {@code heap} if its up-to-date priority exceeds {@code threshold}. */
+    private static @Nullable Head findBestAbove(
+            CandidateHeap<HeadEntry> heap, double threshold, Consumer<Head> evaluator) {
+        for (HeadEntry best = heap.peekBest(); best != null && best.getPriority() > threshold; best = heap.peekBest()) {
+            // A new stream would not know of the builds proposed in this round.
+            if (!best.head.outdated || best.head.proposedBuildCount > 0) {
+                return best.head;
+            }
+            evaluator.accept(best.head);
+        }
+        return null;
     }
 
     private static double getLogPrice(int freeCount, int capacity) {

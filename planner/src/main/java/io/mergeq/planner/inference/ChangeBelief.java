@@ -60,6 +60,7 @@ public final class ChangeBelief {
     private double soundProbability = 1;
     private double propagatedProbability = 1;
     private double blameProbability;
+    private double conflictBlameShare;
     private double untestedDefectProbability;
     private double untestedConflictProbability;
 
@@ -82,6 +83,11 @@ public final class ChangeBelief {
     /** Returns the probability that this change is unsound in a way that has already failed a build. */
     public double getBlameProbability() {
         return blameProbability;
+    }
+
+    /** Returns the share of {@link #getBlameProbability} that is due to conflicts with pending dependencies. */
+    public double getConflictBlameShare() {
+        return conflictBlameShare;
     }
 
     /** Returns the probability of an undiscovered cause that a probe would find. */
@@ -210,9 +216,11 @@ public final class ChangeBelief {
         double defectSum = 0;
         double conflictSum = 0;
         double suspectedSum = 0;
+        double suspectedConflictSum = 0;
         for (Cause cause : causes) {
             double harm = cause.getHarmProbability();
-            if (cause.kind == Cause.Kind.CONFLICT && !cause.partner.resolved) {
+            boolean isPendingConflict = cause.kind == Cause.Kind.CONFLICT && !cause.partner.resolved;
+            if (isPendingConflict) {
                 conflictSum += harm * cause.getPriorProbability();
             } else {
                 defectSum += harm * cause.getPriorProbability();
@@ -220,6 +228,7 @@ public final class ChangeBelief {
             if (!cause.memberships.isEmpty()) {
                 double probability = harm * cause.getProbability();
                 suspectedSum += probability;
+                suspectedConflictSum += isPendingConflict ? probability : 0;
                 if (probability > MIN_SUSPICION) {
                     suspicions.add(new Suspicion(cause, probability));
                 }
@@ -231,6 +240,7 @@ public final class ChangeBelief {
         }
         // Both are upper bounds: the product counts twice a cause that two groups share, the sum two real causes.
         blameProbability = Math.min(1 - unblamed, suspectedSum);
+        conflictBlameShare = suspectedSum == 0 ? 0 : suspectedConflictSum / suspectedSum;
         untestedDefectProbability = (1 - blameProbability) * defectSum;
         untestedConflictProbability = (1 - blameProbability) * conflictSum;
         soundProbability = (1 - blameProbability) * Math.max(0.05, 1 - defectSum - conflictSum);

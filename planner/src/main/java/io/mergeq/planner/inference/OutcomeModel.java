@@ -119,6 +119,9 @@ public final class OutcomeModel {
         BuildTree tree = createTree(build);
         head.dormantPrerequisites.removeIf(cause -> cause.isActiveIn(tree));
         forEachChangeInTree(head, tree, (change, exercisedTargets) -> {
+            if (K.useShared == 0 && change != head) {
+                return;
+            }
             for (Cause cause : change.causes) {
                 if (cause.isActiveIn(tree)) {
                     cause.clearTargets(exercisedTargets);

@@ -12,6 +12,8 @@ public final class DurationPrior {
     private final MovingAverage meanMs = new MovingAverage(0, 0, 500);
     private final MovingAverage repeatCovariance = new MovingAverage(0, 0, 500);
     private final MovingAverage firstVariance = new MovingAverage(0, 0, 500);
+    private final SurvivalCurve passSurvival = new SurvivalCurve();
+    private final SurvivalCurve failureSurvival = new SurvivalCurve();
     private double lowerBoundMs = 1;
 
     /** Returns the mean duration of a passed build or, before the first, a lower bound. It is at least 1. */
@@ -31,12 +33,26 @@ public final class DurationPrior {
                 .toArray();
         if (durationsMs.length > 0) {
             meanMs.addSample(durationsMs[0]);
+            passSurvival.addSample(durationsMs[0] / getMeanMs());
+        } else if (meanMs.getMean() > 0) {
+            outcome.builds().stream()
+                    .filter(build -> build.result() == BuildResult.FAILED)
+                    .findFirst()
+                    .ifPresent(build -> failureSurvival.addSample(getDurationMs(build) / getMeanMs()));
         }
         if (durationsMs.length > 1) {
             double firstDeviation = durationsMs[0] - meanMs.getMean();
             firstVariance.addSample(firstDeviation * firstDeviation);
             repeatCovariance.addSample(firstDeviation * (durationsMs[durationsMs.length - 1] - meanMs.getMean()));
         }
+    }
+
+    /** Returns the factor by which the odds of a defect fall when a build has run for {@code elapsedMs} without failing. */
+    public double getSurvivalRatio(double elapsedMs) {
+        double relativeElapsed = elapsedMs / getMeanMs();
+        return Math.min(
+                1,
+                (failureSurvival.getShare(relativeElapsed) + 0.01) / (passSurvival.getShare(relativeElapsed) + 0.01));
     }
 
     /** Returns the expected duration of the next build of {@code change}, if it passes. */

@@ -1,0 +1,71 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.planner.K;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a head's candidates are evaluated again, so that a round's work follows what has changed.
+ *
+ * <p>A head is evaluated in the next round if its own builds changed or its probabilities have drifted far enough. A
+ * smaller drift only makes it outdated: it is then evaluated if it reaches the top of a heap. Because values rise as
+ * changes wait, a sweep also evaluates every head once per period, at an even pace.
+ */
+final class EvaluationSchedule {
+    private final PriorityQueue<Head> dueHeads = new PriorityQueue<>(Head.QUEUE_ORDER);
+    private List<Head> sweptHeads = List.of();
+    private int sweepIndex;
+    private double sweepStartMs = Double.NEGATIVE_INFINITY;
+
+    void markDue(Head head) {
+        if (!head.due) {
+            head.due = true;
+            dueHeads.add(head);
+        }
+    }
+
+    /** Records that the land probability of {@code head}, or of one of its dependencies, has moved by {@code drift}. */
+    void addDrift(Head head, double drift) {
+        head.outdated = true;
+        head.drift += drift;
+        // An evaluation costs time per dependency, and one dependency among many seldom changes what is funded.
+        if (head.drift > K.drift + K.driftPerDependency * head.dependencies.size()) {
+            markDue(head);
+        }
+    }
+
+    /** Returns the next due head in queue order, or null. */
+    @Nullable
+    Head pollDueHead() {
+        for (Head head = dueHeads.poll(); head != null; head = dueHeads.poll()) {
+            head.due = false;
+            if (!head.resolved) {
+                return head;
+            }
+        }
+        return null;
+    }
+
+    /** Makes due the heads that the sweep has reached by {@code nowMs}, and returns whether the sweep is complete. */
+    boolean advanceSweep(long nowMs, double periodMs) {
+        double progress = Math.min(1, (nowMs - sweepStartMs) / periodMs);
+        while (sweepIndex < progress * sweptHeads.size()) {
+            Head head = sweptHeads.get(sweepIndex++);
+            if (nowMs - head.evaluatedAtMs > periodMs / 2) {
+                markDue(head);
+            }
+        }
+        return progress == 1;
+    }
+
+    void removeResolvedHeads() {
+        dueHeads.removeIf(head -> head.resolved);
+    }
+
+    void startSweep(List<Head> heads, long nowMs) {
+        sweptHeads = heads;
+        sweepIndex = 0;
+        sweepStartMs = (double) nowMs;
+    }
+}

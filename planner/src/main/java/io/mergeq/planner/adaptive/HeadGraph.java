@@ -1,0 +1,62 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.PendingChange;
+import io.mergeq.planner.inference.ChangeBelief;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The planner's mirror of the dependency graph. */
+final class HeadGraph {
+    private final Map<ChangeId, Head> heads = new LinkedHashMap<>();
+
+    /** Returns the heads in queue order. */
+    Collection<Head> getHeads() {
+        return heads.values();
+    }
+
+    @Nullable
+    Head findHead(ChangeId id) {
+        return heads.get(id);
+    }
+
+    /** Adds {@code change}, after all of its dependencies. */
+    Head addHead(PendingChange change, ChangeBelief belief) {
+        List<Head> dependencies = new ArrayList<>(change.getDependencies().size());
+        for (PendingChange dependency : change.getDependencies()) {
+            dependencies.add(Objects.requireNonNull(heads.get(dependency.getId())));
+        }
+        PendingChange parent = change.getPendingParent();
+        Head head = new Head(change, belief, dependencies, parent == null ? null : heads.get(parent.getId()));
+        dependencies.forEach(dependency -> dependency.dependents.add(head));
+        heads.put(change.getId(), head);
+        return head;
+    }
+
+    void removeHead(Head head) {
+        heads.remove(head.change.getId());
+        head.resolved = true;
+        head.dependencies.forEach(dependency -> removeFromSortedList(dependency.dependents, head));
+        for (Head dependent : head.dependents) {
+            removeFromSortedList(dependent.dependencies, head);
+            if (dependent.parent == head) {
+                dependent.parent = null;
+            }
+        }
+        head.dependencies.clear();
+        head.dependents.clear();
+        head.builds.clear();
+        head.candidates = null;
+        head.parent = null;
+    }
+
+    private static void removeFromSortedList(List<Head> sortedHeads, Head head) {
+        sortedHeads.remove(Collections.binarySearch(sortedHeads, head, Head.QUEUE_ORDER));
+    }
+}
