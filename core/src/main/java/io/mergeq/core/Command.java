@@ -63,15 +63,54 @@ public sealed interface Command {
         }
     }
 
+    /** An operator's change of one setting. */
+    sealed interface Control extends Command {
+        String actor();
+
+        /** Returns a name that is equal for the controls that can undo each other. */
+        String getSettingName();
+    }
+
+    /**
+     * Applies {@code control} unless its setting was set after the client read {@code observedVersion} from
+     * {@link QueueView#getControlVersion}. A retry succeeds without effect.
+     */
+    record ApplyControl(Control control, long observedVersion) implements Command {}
+
     /** Sets the requested budget. A lower one takes effect as slots are released. */
-    record SetBudget(int budget, String actor) implements Command {}
+    record SetBudget(int budget, String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the budget";
+        }
+    }
 
-    record PauseLanding(String reason, String actor) implements Command {}
+    record PauseLanding(String reason, String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the landing pause";
+        }
+    }
 
-    record ResumeLanding(String actor) implements Command {}
+    record ResumeLanding(String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the landing pause";
+        }
+    }
 
     /** Sets whether the sessions of {@code workerName} get new builds. Their running builds continue. */
-    record SetWorkerDrained(String workerName, boolean drained, String actor) implements Command {}
+    record SetWorkerDrained(String workerName, boolean drained, String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the drain state of worker " + workerName;
+        }
+    }
 
-    record SetChangeUrgent(ChangeId change, boolean urgent, String actor) implements Command {}
+    record SetChangeUrgent(ChangeId change, boolean urgent, String actor) implements Control {
+        @Override
+        public String getSettingName() {
+            return "the urgency of change " + change;
+        }
+    }
 }

@@ -3,6 +3,8 @@ package io.mergeq.core;
 import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_WORKER;
 
+import java.util.List;
+
 /** Applies operator controls. Each use emits an event that names its actor. */
 final class ControlManager {
     private final QueueState state;
@@ -20,23 +22,55 @@ final class ControlManager {
         }
     }
 
-    void setBudget(Command.SetBudget command) throws CommandRejectedException {
+    void applyRequest(Command.ApplyControl request) throws CommandRejectedException {
+        List<Command.ApplyControl> laterRequests = state.controlLog.getRequestsAfter(request.observedVersion());
+        if (laterRequests.contains(request)) {
+            return;
+        }
+        String settingName = request.control().getSettingName();
+        for (Command.ApplyControl later : laterRequests) {
+            if (later.control().getSettingName().equals(settingName)) {
+                throw new CommandRejectedException(
+                        Rejection.Reason.STALE_CONTROL,
+                        settingName + " was set by " + later.control().actor() + " after control_version "
+                                + request.observedVersion());
+            }
+        }
+        applyControl(request.control());
+        state.controlLog = state.controlLog.withRequest(request);
+    }
+
+    void applyControl(Command.Control control) throws CommandRejectedException {
+        if (control instanceof Command.SetBudget budget) {
+            setBudget(budget);
+        } else if (control instanceof Command.PauseLanding pause) {
+            pauseLanding(pause);
+        } else if (control instanceof Command.ResumeLanding resume) {
+            resumeLanding(resume);
+        } else if (control instanceof Command.SetWorkerDrained drain) {
+            setWorkerDrained(drain);
+        } else {
+            setChangeUrgent((Command.SetChangeUrgent) control);
+        }
+    }
+
+    private void setBudget(Command.SetBudget command) throws CommandRejectedException {
         applyBudget(command.budget());
         state.events.add(new QueueEvent.BudgetChanged(command.budget(), command.actor()));
     }
 
-    void pauseLanding(Command.PauseLanding command) {
+    private void pauseLanding(Command.PauseLanding command) {
         state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs);
         state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor()));
     }
 
-    void resumeLanding(Command.ResumeLanding command) {
+    private void resumeLanding(Command.ResumeLanding command) {
         state.landingPause = null;
         state.events.add(new QueueEvent.LandingResumed(command.actor()));
         state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
     }
 
-    void setWorkerDrained(Command.SetWorkerDrained command) throws CommandRejectedException {
+    private void setWorkerDrained(Command.SetWorkerDrained command) throws CommandRejectedException {
         String name = command.workerName();
         if (!state.ledger.getDrainedWorkers().contains(name)
                 && state.ledger.getSessions().stream()
@@ -47,7 +81,7 @@ final class ControlManager {
         state.events.add(new QueueEvent.WorkerDrainChanged(name, command.drained(), command.actor()));
     }
 
-    void setChangeUrgent(Command.SetChangeUrgent command) throws CommandRejectedException {
+    private void setChangeUrgent(Command.SetChangeUrgent command) throws CommandRejectedException {
         state.requirePendingOrHeldChange(command.change()).urgent = command.urgent();
         state.events.add(new QueueEvent.UrgencyChanged(command.change(), command.urgent(), command.actor()));
     }

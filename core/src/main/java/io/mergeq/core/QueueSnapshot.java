@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueueSnapshot(
         boolean initialized,
+        ControlLog controlLog,
         long timeMs,
         long nextSequence,
         long nextBuildId,

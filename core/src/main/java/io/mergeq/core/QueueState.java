@@ -29,6 +29,7 @@ final class QueueState implements QueueView {
     /** The events of the command being applied. */
     final List<QueueEvent> events = new ArrayList<>();
 
+    ControlLog controlLog = ControlLog.EMPTY;
     boolean initialized;
     long timeMs;
     long nextSequence;
@@ -45,6 +46,11 @@ final class QueueState implements QueueView {
     @Override
     public long getTimeMs() {
         return timeMs;
+    }
+
+    @Override
+    public long getControlVersion() {
+        return controlLog.version();
     }
 
     @Override

@@ -112,18 +112,12 @@ public final class QueueStateMachine implements SubmissionView {
             sessions.closeSession(close);
         } else if (command instanceof Command.InitializeQueue initialize) {
             controls.initializeQueue(initialize.budget());
-        } else if (command instanceof Command.SetBudget setBudget) {
-            controls.setBudget(setBudget);
-        } else if (command instanceof Command.PauseLanding pause) {
-            controls.pauseLanding(pause);
-        } else if (command instanceof Command.ResumeLanding resume) {
-            controls.resumeLanding(resume);
-        } else if (command instanceof Command.SetWorkerDrained drain) {
-            controls.setWorkerDrained(drain);
-        } else if (command instanceof Command.SetChangeUrgent urgency) {
-            controls.setChangeUrgent(urgency);
         } else if (command instanceof MainlineCommand mainline) {
             landings.applyCommand(mainline);
+        } else if (command instanceof Command.ApplyControl request) {
+            controls.applyRequest(request);
+        } else if (command instanceof Command.Control control) {
+            controls.applyControl(control);
         } else {
             throw new IllegalArgumentException("unsupported command " + command);
         }

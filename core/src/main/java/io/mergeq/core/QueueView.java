@@ -10,6 +10,9 @@ public interface QueueView {
     /** Returns the time of the latest command. */
     long getTimeMs();
 
+    /** Returns the number of {@link Command.ApplyControl} commands that took effect. */
+    long getControlVersion();
+
     /** Returns the pending changes in queue order. */
     Collection<PendingChange> getPendingChanges();
 

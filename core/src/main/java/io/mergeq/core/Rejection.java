@@ -13,6 +13,7 @@ public record Rejection(Reason reason, String message) {
         UNKNOWN_WORKER,
         CHANGE_FINAL,
         PERMISSION_DENIED,
+        STALE_CONTROL,
         NO_FREE_SLOT,
         INVALID_PATH,
         DUPLICATE_BUILD,

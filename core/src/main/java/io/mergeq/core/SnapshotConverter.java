@@ -29,6 +29,7 @@ final class SnapshotConverter {
                 .toList();
         return new QueueSnapshot(
                 state.initialized,
+                state.controlLog,
                 state.timeMs,
                 state.nextSequence,
                 state.nextBuildId,
@@ -47,6 +48,7 @@ final class SnapshotConverter {
     static QueueState restoreState(QueueSnapshot snapshot, ChangeHistory history) {
         QueueState state = new QueueState(history);
         state.initialized = snapshot.initialized();
+        state.controlLog = snapshot.controlLog();
         state.timeMs = snapshot.timeMs();
         state.nextSequence = snapshot.nextSequence();
         state.nextBuildId = snapshot.nextBuildId();

@@ -58,6 +58,8 @@ public final class CommandCodec {
             if (close.silentSinceMs() != null) {
                 closing.setSilentSinceMs(close.silentSinceMs());
             }
+        } else if (command instanceof Command.ApplyControl request) {
+            message.setApplyControl(encodeControl(request));
         } else if (command instanceof Command.SetBudget budget) {
             message.getSetBudgetBuilder().setBudget(budget.budget()).setActor(budget.actor());
         } else if (command instanceof Command.PauseLanding pause) {
@@ -130,6 +132,7 @@ public final class CommandCodec {
                 yield new Command.CloseSession(
                         new SessionId(close.getSession()), close.hasSilentSinceMs() ? close.getSilentSinceMs() : null);
             }
+            case APPLY_CONTROL -> decodeControl(message.getApplyControl());
             case SET_BUDGET -> {
                 var budget = message.getSetBudget();
                 yield new Command.SetBudget(budget.getBudget(), budget.getActor());
@@ -161,6 +164,20 @@ public final class CommandCodec {
                 .setReason(EnumCodec.convertEnum(rejection.reason(), LogProto.Rejection.Reason.class))
                 .setMessage(rejection.message())
                 .build();
+    }
+
+    static LogProto.Command.ApplyControl encodeControl(Command.ApplyControl request) {
+        return LogProto.Command.ApplyControl.newBuilder()
+                .setControl(encodeCommand(request.control()))
+                .setObservedVersion(request.observedVersion())
+                .build();
+    }
+
+    static Command.ApplyControl decodeControl(LogProto.Command.ApplyControl message) {
+        if (decodeCommand(message.getControl()) instanceof Command.Control control) {
+            return new Command.ApplyControl(control, message.getObservedVersion());
+        }
+        throw new StoredFormatException("command " + message.getControl().getTypeCase() + " is not a control");
     }
 
     public static Rejection decodeRejection(LogProto.Rejection message) {

@@ -1,5 +1,6 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.ControlLog;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.HoldReason;
 import io.mergeq.core.LandingPause;
@@ -18,6 +19,10 @@ public final class SnapshotCodec {
     public static byte[] encodeSnapshot(QueueSnapshot snapshot) {
         var message = SnapshotProto.QueueSnapshot.newBuilder()
                 .setQueueInitialized(snapshot.initialized())
+                .setControlVersion(snapshot.controlLog().version())
+                .addAllRecentControls(snapshot.controlLog().recentRequests().stream()
+                        .map(CommandCodec::encodeControl)
+                        .toList())
                 .setTimeMs(snapshot.timeMs())
                 .setNextSequence(snapshot.nextSequence())
                 .setNextBuildId(snapshot.nextBuildId())
@@ -53,6 +58,11 @@ public final class SnapshotCodec {
         var pause = message.getLandingPause();
         return new QueueSnapshot(
                 message.getQueueInitialized(),
+                new ControlLog(
+                        message.getControlVersion(),
+                        message.getRecentControlsList().stream()
+                                .map(CommandCodec::decodeControl)
+                                .toList()),
                 message.getTimeMs(),
                 message.getNextSequence(),
                 message.getNextBuildId(),

@@ -1,0 +1,55 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ControlRequestTest {
+    private static final Command.Control PAUSE = new Command.PauseLanding("incident", "ada");
+    private static final Command.Control RESUME = new Command.ResumeLanding("ada");
+
+    private QueueStateMachine queue = new QueueStateMachine(new InMemoryChangeHistory());
+
+    @Test
+    void repeatedRequestSucceedsWithoutUndoingALaterOne() {
+        applyControl(PAUSE, 0);
+        applyControl(RESUME, 1);
+        queue = QueueStateMachine.restoreSnapshot(queue.createSnapshot(), new InMemoryChangeHistory());
+
+        Transition retry = applyControl(PAUSE, 0);
+
+        assertThat(retry.rejection()).isNull();
+        assertThat(retry.events()).isEmpty();
+        assertThat(queue.getView().getLandingPause()).isNull();
+    }
+
+    @Test
+    void delayedRequestIsRejectedOnlyAfterAnotherForTheSameSetting() {
+        applyControl(RESUME, 0);
+
+        assertStale(applyControl(PAUSE, 0));
+        assertThat(applyControl(new Command.SetBudget(5, "bo"), 0).rejection()).isNull();
+        assertStale(applyControl(new Command.SetBudget(9, "ada"), 1));
+        assertThat(queue.getView().getLandingPause()).isNull();
+        assertThat(queue.getView().getLedger().getBudget()).isEqualTo(5);
+    }
+
+    @Test
+    void rejectsVersionsOutsideTheRetainedRange() {
+        for (int version = 0; version <= ControlLog.MAX_REQUEST_COUNT; version++) {
+            applyControl(new Command.SetBudget(version, "ada"), version);
+        }
+
+        assertStale(applyControl(PAUSE, 0));
+        assertStale(applyControl(PAUSE, ControlLog.MAX_REQUEST_COUNT + 2));
+        assertThat(applyControl(PAUSE, 1).rejection()).isNull();
+    }
+
+    private Transition applyControl(Command.Control control, long observedVersion) {
+        return queue.applyCommand(0, new Command.ApplyControl(control, observedVersion));
+    }
+
+    private static void assertStale(Transition transition) {
+        assertThat(transition.rejection()).extracting(Rejection::reason).isEqualTo(Rejection.Reason.STALE_CONTROL);
+    }
+}
