@@ -15,6 +15,7 @@ public record ChangeSummary(
         ChangeState state,
         @Nullable HoldReason holdReason,
         long sequence,
+        boolean urgent,
         String author,
         String title,
         long acceptedAtMs,

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMs the time of the latest command, on the leader's clock
  * @param budget the requested bound on running plus cancelling builds
+ * @param effectiveBudget exceeds {@code budget} until the builds funded under a higher one have stopped
+ * @param controlVersion the number of control requests applied
  * @param workerSlotCount the slots of all open worker sessions
  * @param landingPause absent unless landing is paused
  * @param mainline absent without a repository
@@ -20,6 +22,8 @@ public record QueueSummary(
         long failedCount,
         long cancelledCount,
         int budget,
+        int effectiveBudget,
+        long controlVersion,
         int runningBuildCount,
         int cancellingBuildCount,
         int workerCount,

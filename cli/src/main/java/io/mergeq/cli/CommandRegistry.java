@@ -23,12 +23,24 @@ final class CommandRegistry {
         CLASS_NAMES.put("submit", "client.SubmitCommand");
         CLASS_NAMES.put("status", "client.StatusCommand");
         CLASS_NAMES.put("list", "client.ListCommand");
+        CLASS_NAMES.put("logs", "client.LogsCommand");
         CLASS_NAMES.put("cancel", "client.CancelCommand");
         CLASS_NAMES.put("replay", "replay.ReplayCommand");
 
         // Verification
         CLASS_NAMES.put("verify", "verify.VerifyCommand");
         CLASS_NAMES.put("fault-test", "faults.FaultTestCommand");
+
+        // Operation
+        CLASS_NAMES.put("pause", "client.PauseCommand");
+        CLASS_NAMES.put("resume", "client.ResumeCommand");
+        CLASS_NAMES.put("budget", "client.BudgetCommand");
+        CLASS_NAMES.put("urgent", "client.UrgentCommand");
+        CLASS_NAMES.put("drain", "client.DrainCommand");
+        CLASS_NAMES.put("undrain", "client.UndrainCommand");
+        CLASS_NAMES.put("workers", "client.WorkersCommand");
+        CLASS_NAMES.put("controls", "client.ControlsCommand");
+        CLASS_NAMES.put("events", "client.EventsCommand");
 
         // Simulation
         CLASS_NAMES.put("simulate", "simulation.SimulateCommand");

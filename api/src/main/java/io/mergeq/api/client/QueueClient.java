@@ -51,6 +51,10 @@ public final class QueueClient {
         transport = new FailoverTransport(config.urls(), firstIndex, http, retryTimeout);
     }
 
+    public ControlClient getControls() {
+        return new ControlClient(this, transport);
+    }
+
     /** Returns once a quorum has the change on disk. */
     public SubmitResponse submitChange(SubmitRequest request) {
         return transport.sendRequest(ApiRequest.createPost("/v1/changes", request), SubmitResponse.class);
@@ -140,7 +144,7 @@ public final class QueueClient {
         }
     }
 
-    private static String getChangePath(String id) {
+    static String getChangePath(String id) {
         TextChecks.checkId("id", id);
         return "/v1/changes/" + ApiRequest.encodeComponent(id);
     }

@@ -92,7 +92,8 @@ final class ResponsePrinter {
                 boolean isFinal = change.state().isFinal();
                 table.addRow(
                         change.id(),
-                        change.holdReason() == null ? formatEnum(change.state()) : "held",
+                        (change.holdReason() == null ? formatEnum(change.state()) : "held")
+                                + (change.urgent() ? ", urgent" : ""),
                         formatInterval(change.acceptedAtMs(), change.resolvedAtMs()),
                         isFinal ? null : change.dependencyCount(),
                         isFinal ? null : change.runningBuildCount(),
@@ -115,11 +116,14 @@ final class ResponsePrinter {
                     .addRow(
                             "Builds",
                             queue.runningBuildCount() + " running, " + queue.cancellingBuildCount()
-                                    + " cancelling, budget " + queue.budget())
+                                    + " cancelling, budget " + formatBudget(queue))
                     .addRow("Workers", queue.workerCount() + " with " + queue.workerSlotCount() + " slots");
             LandingPause pause = queue.landingPause();
             if (pause != null) {
-                fields.addRow("Landing", "paused by " + pause.actor() + ": " + pause.reason());
+                fields.addRow(
+                        "Landing",
+                        "paused for " + formatInterval(pause.pausedAtMs(), null) + " by " + pause.actor() + ": "
+                                + pause.reason());
             }
             if (queue.mainline() != null) {
                 MainlineText.addRows(fields, queue.mainline());
@@ -128,12 +132,19 @@ final class ResponsePrinter {
         });
     }
 
-    private void printResponse(Object response, Consumer<PrintWriter> textPrinter) {
+    void printResponse(Object response, Consumer<PrintWriter> textPrinter) {
         if (output.isJson()) {
             output.getWriter().println(TerminalText.sanitizeJson(ApiJson.formatJson(response)));
         } else {
             textPrinter.accept(output.getWriter());
         }
+    }
+
+    private static String formatBudget(QueueSummary queue) {
+        return queue.budget()
+                + (queue.effectiveBudget() > queue.budget()
+                        ? " requested, " + queue.effectiveBudget() + " effective until builds finish"
+                        : "");
     }
 
     private Table createBuildTable(ChangeDetail change) {
@@ -158,7 +169,7 @@ final class ResponsePrinter {
         String duration = formatInterval(change.acceptedAtMs(), change.resolvedAtMs());
         VerdictDetail verdict = change.verdict();
         if (verdict == null) {
-            return formatEnum(change.state()) + " for " + duration
+            return formatEnum(change.state()) + " for " + duration + (change.urgent() ? ", urgent" : "")
                     + (change.holdReason() == null
                             ? ""
                             : ", held because " + MainlineText.describeHold(change.holdReason()));

@@ -13,19 +13,27 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated request. An accessor throws an {@link ApiException} that names an invalid parameter. */
 final class ApiCall {
     private final Context context;
-    private final User user;
+    private final Supplier<User> authenticator;
+    private User user;
     private final RequestBodyReader bodyReader;
 
-    ApiCall(Context context, User user, RequestBodyReader bodyReader) {
+    ApiCall(Context context, Supplier<User> authenticator, RequestBodyReader bodyReader) {
         this.context = context;
-        this.user = user;
+        this.authenticator = authenticator;
+        this.user = authenticator.get();
         this.bodyReader = bodyReader;
+    }
+
+    /** Throws if the token has been revoked since the request began. */
+    void reauthenticateUser() {
+        user = authenticator.get();
     }
 
     String getUserName() {
@@ -70,7 +78,27 @@ final class ApiCall {
     }
 
     long getLongParameter(String name, long defaultValue, long minimum, long maximum) {
-        String text = findParameter(name);
+        return parseLong(name, findParameter(name), defaultValue, minimum, maximum);
+    }
+
+    long getLongHeader(String name, long defaultValue, long minimum, long maximum) {
+        return parseLong(name, context.header(name), defaultValue, minimum, maximum);
+    }
+
+    /** Returns a non-negative query parameter, or null if it is absent. */
+    @Nullable
+    Long findLongParameter(String name) {
+        return findParameter(name) == null ? null : getLongParameter(name, 0, 0, Long.MAX_VALUE);
+    }
+
+    /** Returns the path parameter {@code name}. */
+    String getWorkerName() {
+        String name = context.pathParam("name");
+        TextChecks.checkId("name", name);
+        return name;
+    }
+
+    private static long parseLong(String name, @Nullable String text, long defaultValue, long minimum, long maximum) {
         if (text == null) {
             return defaultValue;
         }

@@ -61,7 +61,7 @@ final class ApiRouter {
     }
 
     private void serveRequest(Context context, Handler handler) {
-        ApiCall call = new ApiCall(context, authenticateUser(context), bodyReader);
+        ApiCall call = new ApiCall(context, () -> authenticateUser(context), bodyReader);
         acquirePermit(requestPermits, ApiLimits.MAX_REQUESTS_IN_FLIGHT + " requests");
         try {
             Object result = handler.handleCall(call);

@@ -31,15 +31,20 @@ final class EventRoutes {
         int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_EVENT_PAGE_SIZE);
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();
-        long lastSequence = service.readState((queue, planner) -> history.getLastEventSequence())
-                .join();
+        long lastSequence = readLastSequence();
         long cursor = call.getLongParameter("cursor", history.getFirstEventSequence() - 1, 0, lastSequence);
         return cursor < lastSequence || wait.isZero()
                 ? readPage(cursor, limit)
                 : new LongPoll(() -> service.awaitEventAfter(cursor, wait), () -> readPage(cursor, limit));
     }
 
-    private EventPage readPage(long cursor, int limit) {
+    /** Returns the sequence of the latest event, after confirming it with a quorum. */
+    long readLastSequence() {
+        return service.readState((queue, planner) -> service.getHistory().getLastEventSequence())
+                .join();
+    }
+
+    EventPage readPage(long cursor, int limit) {
         try {
             List<LogEntry> entries = service.getHistory().readEvents(cursor, limit).stream()
                     .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event()))

@@ -1,21 +1,26 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.HttpResponseException;
 import io.mergeq.api.ApiLimits;
+import io.mergeq.api.openapi.OpenApiDocument;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
+import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.coordinator.submission.BranchService;
 import java.time.Clock;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -33,6 +38,8 @@ public final class HttpServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE_SIZE = 1_024;
 
     private final VerdictWatcher watcher;
+    private final QueueMonitor monitor;
+    private final EventStreamRoutes eventStreams;
     private final ExecutorService longPollExecutor =
             Executors.newFixedThreadPool(LONG_POLL_THREAD_COUNT, task -> new Thread(task, "http-long-poll"));
     private final Javalin javalin;
@@ -40,6 +47,8 @@ public final class HttpServer implements AutoCloseable {
     private HttpServer(
             CoordinatorConfig config, QueueService service, BuildLogReader logs, Optional<BranchService> branches) {
         watcher = VerdictWatcher.start(service);
+        monitor = QueueMonitor.start(service, Clock.systemUTC());
+        eventStreams = new EventStreamRoutes(service);
         javalin = Javalin.create(settings -> {
             configureServer(settings, config);
             registerRoutes(settings.routes, config, service, logs, branches);
@@ -63,9 +72,18 @@ public final class HttpServer implements AutoCloseable {
         return server;
     }
 
+    /** Returns the method and path of every route, such as {@code GET /v1/changes/{id}}. */
+    List<String> listRoutes() {
+        return javalin.unsafe.internalRouter.allHttpHandlers().stream()
+                .map(handler -> handler.endpoint.method + " " + handler.endpoint.path)
+                .toList();
+    }
+
     @Override
     public void close() {
+        eventStreams.close();
         javalin.stop();
+        monitor.close();
         watcher.close();
         longPollExecutor.shutdownNow();
     }
@@ -85,11 +103,18 @@ public final class HttpServer implements AutoCloseable {
         new SubmissionRoutes(service, config.limits(), branches.isPresent()).registerRoutes(router);
         new BranchRoutes(service, config.limits(), branches).registerRoutes(router);
         new ChangeRoutes(service, watcher, branches.isPresent()).registerRoutes(router);
+        routes.get(
+                "/metrics",
+                context -> context.contentType(QueueMonitor.CONTENT_TYPE).result(monitor.formatMetrics()));
+        Supplier<Object> openApi = Suppliers.memoize(OpenApiDocument::createDocument);
+        routes.get("/openapi.json", context -> Responses.writeJson(context, openApi.get()));
+        eventStreams.registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new BackupRoutes(new BackupWriter(service, config, Clock.systemUTC())).registerRoutes(router);
         new QueueRoutes(service).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);
+        new ControlRoutes(service).registerRoutes(router);
     }
 
     private static void configureServer(JavalinConfig settings, CoordinatorConfig config) {

@@ -21,16 +21,21 @@ final class QueueRoutes {
     }
 
     void registerRoutes(ApiRouter router) {
-        router.addGet(
-                "/v1/queue",
-                call -> service.readState((queue, planner) -> summarizeQueue(queue))
-                        .join());
-        router.addGet("/v1/cluster", call -> {
-            List<ClusterStatus.WorkerStatus> workers = service.readState(
-                            (queue, planner) -> listWorkers(queue.getLedger()))
-                    .join();
-            return new ClusterStatus(HealthRoutes.getNodeStatus(service), workers);
-        });
+        router.addGet("/v1/queue", call -> readSummary());
+        router.addGet("/v1/cluster", call -> readClusterStatus());
+    }
+
+    QueueSummary readSummary() {
+        return service.readState((queue, planner) -> summarizeQueue(queue)).join();
+    }
+
+    private ClusterStatus readClusterStatus() {
+        record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
+        Workers workers = service.readState((queue, planner) -> new Workers(
+                        listWorkers(queue.getLedger()),
+                        List.copyOf(queue.getLedger().getDrainedWorkers())))
+                .join();
+        return new ClusterStatus(HealthRoutes.getNodeStatus(service), workers.sessions(), workers.drainedNames());
     }
 
     private QueueSummary summarizeQueue(QueueView queue) {
@@ -46,6 +51,8 @@ final class QueueRoutes {
                 queue.getFinalCount(FinalState.FAILED),
                 queue.getFinalCount(FinalState.CANCELLED),
                 ledger.getBudget(),
+                ledger.getEffectiveBudget(),
+                queue.getControlVersion(),
                 runningCount,
                 ledger.getChargedBuilds().size() - runningCount,
                 sessions.size(),

@@ -23,16 +23,18 @@ import java.util.function.Function;
 final class InMemoryQueueService implements QueueService {
     private final QueueStore store = QueueStore.createInMemory();
     private CompletableFuture<Void> nextEntry = new CompletableFuture<>();
-    private long timeMs;
 
     /** Reads and commands start when this completes, and fail if it does. */
     volatile CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
 
     volatile List<String> awaitedPeerIds = List.of();
+
+    /** Counts the reads of requests, and not those that sample metrics. */
     final AtomicInteger readCount = new AtomicInteger();
 
     synchronized Optional<Rejection> applyCommand(Command command) {
-        Transition transition = store.applyEntry(new LogEntry(++timeMs, List.of(command)), applied -> {})
+        Transition transition = store.applyEntry(
+                        new LogEntry(System.currentTimeMillis(), List.of(command)), applied -> {})
                 .get(0);
         nextEntry.complete(null);
         nextEntry = new CompletableFuture<>();
@@ -48,7 +50,9 @@ final class InMemoryQueueService implements QueueService {
     @Override
     public <T> CompletableFuture<T> readState(StateReader<T> reader) {
         CompletableFuture<T> result = quorum.thenApply(unused -> runReader(reader));
-        readCount.incrementAndGet();
+        if (Thread.currentThread().getName().startsWith("http")) {
+            readCount.incrementAndGet();
+        }
         return result;
     }
 

@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 final class ServerFixture implements AutoCloseable {
     static final Limits LIMITS = new Limits(100_000, 50, 40);
 
-    private static final HttpClient HTTP =
+    static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     final InMemoryQueueService service = new InMemoryQueueService();
@@ -126,6 +126,16 @@ final class ServerFixture implements AutoCloseable {
 
     HttpResponse<String> sendPost(String path, HttpRequest.BodyPublisher body) {
         return sendAuthenticated(createBuilder(path).POST(body)).join();
+    }
+
+    /** Returns a request with the token of {@code user}. */
+    HttpRequest.Builder createBuilder(String path, String user) {
+        return createBuilder(path)
+                .header("Authorization", "Bearer " + tokens.get(user).value());
+    }
+
+    List<String> listRoutes() {
+        return server.listRoutes();
     }
 
     @Override

@@ -1,0 +1,111 @@
+package io.mergeq.api.openapi;
+
+import static io.mergeq.api.openapi.Operation.Parameter.createQuery;
+import static io.mergeq.api.openapi.Operation.createGet;
+import static io.mergeq.api.openapi.Operation.createPost;
+
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BatchSubmitRequest;
+import io.mergeq.api.BatchSubmitResponse;
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.BudgetRequest;
+import io.mergeq.api.BuildLog;
+import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ControlPage;
+import io.mergeq.api.EventPage;
+import io.mergeq.api.NodeStatus;
+import io.mergeq.api.PauseRequest;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.SubmitRequest;
+import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.UrgencyRequest;
+import io.mergeq.api.openapi.Operation.Parameter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every route of a coordinator. The coordinator's {@code OpenApiTest} compares this list with the server. */
+final class Operations {
+    private static final Parameter WAIT = createQuery(
+            "wait_ms", int.class, "How long to wait for a verdict or an event, at most " + ApiLimits.MAX_WAIT_MS);
+    private static final Parameter LIMIT = createQuery("limit", int.class, "The largest number of items in the page");
+    private static final Parameter EVENT_CURSOR =
+            createQuery("cursor", long.class, "The number of the last event seen");
+    private static final Parameter CONTROL_VERSION = createQuery(
+            "control_version",
+            long.class,
+            "The queue's control_version before the first attempt. With it, no attempt can undo a later request");
+
+    static final List<Operation> ALL = List.of(
+            createPost(
+                    "/v1/branch-submissions",
+                    "submitBranch",
+                    "Submit a branch of the repository",
+                    BranchSubmitRequest.class,
+                    SubmitResponse.class),
+            createPost(
+                    "/v1/changes",
+                    "submitChange",
+                    "Submit a simulated change",
+                    SubmitRequest.class,
+                    SubmitResponse.class),
+            createPost(
+                    "/v1/change-batches",
+                    "submitChanges",
+                    "Submit changes in order",
+                    BatchSubmitRequest.class,
+                    BatchSubmitResponse.class),
+            createGet(
+                    "/v1/changes",
+                    "listChanges",
+                    "List pending changes, then final ones",
+                    ChangePage.class,
+                    createQuery("state", ChangeState.class, "Only changes in this state"),
+                    createQuery("author", String.class, "Only changes by this author"),
+                    createQuery("target", String.class, "Only pending changes that affect this target"),
+                    createQuery("cursor", String.class, "The next_cursor of the previous page"),
+                    LIMIT),
+            createGet("/v1/changes/{id}", "getChange", "Read a change", ChangeDetail.class, WAIT),
+            createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
+            createGet("/v1/builds/{id}/log", "getBuildLog", "Read the log of a finished build", BuildLog.class),
+            createGet("/v1/queue", "getQueue", "Summarize the queue", QueueSummary.class),
+            createGet("/v1/cluster", "getCluster", "List the workers", ClusterStatus.class),
+            createGet("/v1/events", "listEvents", "Read the event log", EventPage.class, EVENT_CURSOR, LIMIT, WAIT),
+            createGet(
+                            "/v1/events/stream",
+                            "streamEvents",
+                            "Follow the event log. Each message has a cursor as its id and a LogEntry as its data",
+                            String.class,
+                            EVENT_CURSOR,
+                            new Parameter("header", "Last-Event-ID", long.class, "Overrides cursor"))
+                    .withMediaType("text/event-stream"),
+            createControl("/v1/queue/pause", "pauseLanding", "Pause landing", PauseRequest.class),
+            createControl("/v1/queue/resume", "resumeLanding", "Resume landing", null),
+            createControl("/v1/queue/budget", "setBudget", "Set the budget", BudgetRequest.class),
+            createControl("/v1/workers/{name}/drain", "drainWorker", "Give a worker no new builds", null),
+            createControl("/v1/workers/{name}/undrain", "undrainWorker", "Give a worker builds again", null),
+            createControl("/v1/changes/{id}/urgency", "setUrgency", "Set a change's urgency", UrgencyRequest.class),
+            createGet(
+                    "/v1/controls",
+                    "listControls",
+                    "List the uses of controls, newest first",
+                    ControlPage.class,
+                    createQuery("cursor", long.class, "The next_cursor of the previous page"),
+                    LIMIT),
+            createGet("/v1/backup", "getBackup", "Download a backup (administrators only)", String.class)
+                    .withMediaType("application/zip"),
+            createGet("/healthz", "getHealth", "Read this coordinator's status", NodeStatus.class),
+            createGet("/readyz", "getReadiness", "Check that this coordinator serves clients", NodeStatus.class),
+            createGet("/metrics", "getMetrics", "Read Prometheus metrics", String.class)
+                    .withMediaType("text/plain"),
+            createGet("/openapi.json", "getOpenApi", "Read this description", Object.class));
+
+    private Operations() {}
+
+    private static Operation createControl(String path, String id, String summary, @Nullable Class<?> requestType) {
+        return createPost(
+                path, id, summary + " (administrators only)", requestType, QueueSummary.class, CONTROL_VERSION);
+    }
+}

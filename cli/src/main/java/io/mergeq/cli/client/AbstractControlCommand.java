@@ -1,0 +1,28 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import java.time.Clock;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+
+/** A command that applies one control and prints the queue's summary. */
+abstract class AbstractControlCommand implements Callable<Integer> {
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    abstract QueueSummary applyControl(QueueClient client) throws InterruptedException;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        QueueSummary queue = applyControl(new QueueClient(clientOptions.loadConfig()));
+        new ResponsePrinter(output, Clock.systemUTC()).printQueue(queue);
+        return ExitStatus.SUCCESS;
+    }
+}

@@ -1,0 +1,77 @@
+package io.mergeq.cli.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code mergeq events}. */
+@Command(name = "events", description = "Print the event log, one event per line, each with its cursor.")
+public final class EventsCommand implements Callable<Integer> {
+    private static final int DEFAULT_EVENT_COUNT = 20;
+    private static final int PAGE_SIZE = 1_000;
+    private static final Duration POLL_WAIT = Duration.ofSeconds(2);
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "CURSOR",
+            description = "Start after this event; 0 starts with the first. Default: 20 before the latest.")
+    private @Nullable Long firstCursor;
+
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Keep printing new events, through any outage.")
+    private boolean follow;
+
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() {
+        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        long lastCursor = client.getQueueSummary().eventCursor();
+        long cursor = firstCursor == null ? Math.max(0, lastCursor - DEFAULT_EVENT_COUNT) : firstCursor;
+        OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);
+        // An error on standard output means that the reader of a pipe has exited.
+        while ((follow || cursor < lastCursor) && !output.getWriter().checkError()) {
+            for (LogEntry entry : readEvents(client, cursor)) {
+                output.getWriter().println(formatEvent(++cursor, entry.toJson()));
+            }
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private List<LogEntry> readEvents(QueueClient client, long cursor) {
+        try {
+            return client.getEvents(cursor, PAGE_SIZE, POLL_WAIT).events();
+        } catch (ApiException e) {
+            if (!follow || !e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+            output.getErrorWriter().println(TerminalText.sanitizeText("retrying: " + e.getMessage()));
+            return List.of();
+        }
+    }
+
+    private String formatEvent(long cursor, ObjectNode event) {
+        if (output.isJson()) {
+            return TerminalText.sanitizeJson(ApiJson.formatJson(event.put("cursor", cursor)));
+        }
+        EventText text = EventText.fromJson(event);
+        return cursor + " " + text.time() + " " + text.type() + " " + text.details();
+    }
+}

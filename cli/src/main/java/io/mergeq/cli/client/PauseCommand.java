@@ -1,0 +1,22 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.client.QueueClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code mergeq pause}. */
+@Command(name = "pause", description = "Pause landing. Submissions and builds continue.")
+public final class PauseCommand extends AbstractControlCommand {
+    @Option(
+            names = "--reason",
+            required = true,
+            paramLabel = "TEXT",
+            description = "Why, as 'mergeq status' shows it to every user.")
+    private String reason = "";
+
+    @Override
+    QueueSummary applyControl(QueueClient client) {
+        return client.getControls().pauseLanding(reason);
+    }
+}

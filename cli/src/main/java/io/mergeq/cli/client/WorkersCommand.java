@@ -1,0 +1,52 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
+import java.time.Clock;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code mergeq workers}. */
+@Command(name = "workers", description = "List the workers with their states, builds and slots.")
+public final class WorkersCommand implements Callable<Integer> {
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() {
+        ClusterStatus cluster = new QueueClient(clientOptions.loadConfig()).getClusterStatus();
+        new ResponsePrinter(output, Clock.systemUTC()).printResponse(cluster, createTable(cluster)::print);
+        return ExitStatus.SUCCESS;
+    }
+
+    private static Table createTable(ClusterStatus cluster) {
+        Table table = new Table("WORKER", "STATE", "BUILDS", "SLOTS");
+        Set<String> disconnectedNames = new TreeSet<>(cluster.drainedWorkers());
+        cluster.workers().stream()
+                .sorted(Comparator.comparing(ClusterStatus.WorkerStatus::name))
+                .forEachOrdered(worker -> {
+                    table.addRow(worker.name(), formatState(worker), worker.buildCount(), worker.slotCount());
+                    disconnectedNames.remove(worker.name());
+                });
+        disconnectedNames.forEach(name -> table.addRow(name, "drained, disconnected", null, null));
+        return table;
+    }
+
+    private static String formatState(ClusterStatus.WorkerStatus worker) {
+        if (!worker.drained()) {
+            return worker.suspected() ? "suspected" : "active";
+        }
+        return (worker.buildCount() > 0 ? "draining" : "drained") + (worker.suspected() ? ", suspected" : "");
+    }
+}

@@ -1,0 +1,90 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.BudgetRequest;
+import io.mergeq.api.ControlPage;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.PauseRequest;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.api.UrgencyRequest;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.coordinator.storage.Page;
+import io.mergeq.core.Command;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Applies administrators' controls, and lists their uses. */
+final class ControlRoutes {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+
+    private final QueueService service;
+
+    ControlRoutes(QueueService service) {
+        this.service = service;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        addControl(
+                router,
+                "/v1/queue/pause",
+                call -> new Command.PauseLanding(
+                        call.readBody(PauseRequest.class).reason(), call.getUserName()));
+        addControl(router, "/v1/queue/resume", call -> new Command.ResumeLanding(call.getUserName()));
+        addControl(
+                router,
+                "/v1/queue/budget",
+                call -> new Command.SetBudget(call.readBody(BudgetRequest.class).budget(), call.getUserName()));
+        addControl(
+                router,
+                "/v1/workers/{name}/drain",
+                call -> new Command.SetWorkerDrained(call.getWorkerName(), true, call.getUserName()));
+        addControl(
+                router,
+                "/v1/workers/{name}/undrain",
+                call -> new Command.SetWorkerDrained(call.getWorkerName(), false, call.getUserName()));
+        addControl(
+                router,
+                "/v1/changes/{id}/urgency",
+                call -> new Command.SetChangeUrgent(
+                        call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
+        router.addGet("/v1/controls", this::listControls);
+    }
+
+    private void addControl(ApiRouter router, String path, Function<ApiCall, Command.Control> parser) {
+        router.addPost(path, call -> {
+            if (!call.isAdministrator()) {
+                throw new ApiException(
+                        ErrorCode.PERMISSION_DENIED,
+                        "controls require the role administrator, which user " + call.getUserName() + " lacks");
+            }
+            call.checkParameterNames("control_version");
+            return applyControl(parser.apply(call), call.findLongParameter("control_version"));
+        });
+    }
+
+    private QueueSummary applyControl(Command.Control control, @Nullable Long observedVersion) {
+        long version = observedVersion == null ? readControlVersion() : observedVersion;
+        Commands.commitCommand(service, new Command.ApplyControl(control, version));
+        return new QueueRoutes(service).readSummary();
+    }
+
+    private ControlPage listControls(ApiCall call) {
+        call.checkParameterNames("cursor", "limit");
+        int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+        // This read makes the history query linearizable.
+        readControlVersion();
+        Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
+        return new ControlPage(
+                page.items().stream()
+                        .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event()))
+                        .toList(),
+                page.nextCursor());
+    }
+
+    private long readControlVersion() {
+        return service.readState((queue, planner) -> queue.getControlVersion()).join();
+    }
+}

@@ -1,0 +1,126 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.EventPage;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.coordinator.QueueService;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the event log as Server-Sent Events. Each stream reads the history on its own thread, so a slow client delays
+ * no other and buffers one page at most.
+ */
+final class EventStreamRoutes implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EventStreamRoutes.class);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
+    private static final int PAGE_SIZE = 200;
+
+    /** Bounds how often a stream that has caught up waits on the state thread. */
+    private static final long BATCH_DELAY_MS = 50;
+
+    private final QueueService service;
+    private final EventRoutes events;
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            0,
+            ApiLimits.MAX_EVENT_STREAMS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            task -> new Thread(task, "http-event-stream"));
+
+    EventStreamRoutes(QueueService service) {
+        this.service = service;
+        this.events = new EventRoutes(service);
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addGet("/v1/events/stream", this::openStream);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private StreamingResponse openStream(ApiCall call) {
+        call.checkParameterNames("cursor");
+        long lastSequence = events.readLastSequence();
+        long cursor = call.getLongHeader(
+                "Last-Event-ID", call.getLongParameter("cursor", lastSequence, 0, lastSequence), 0, lastSequence);
+        // An expired cursor is refused before the response starts.
+        events.readPage(cursor, 1);
+        return response -> {
+            try {
+                return CompletableFuture.runAsync(() -> writeStream(call, cursor, response), executor);
+            } catch (RejectedExecutionException e) {
+                throw new ApiException(
+                        ErrorCode.OVERLOADED,
+                        "the coordinator is at its limit of " + ApiLimits.MAX_EVENT_STREAMS + " event streams");
+            }
+        };
+    }
+
+    private void writeStream(ApiCall call, long firstCursor, HttpServletResponse response) {
+        response.setContentType("text/event-stream");
+        response.setHeader("Cache-Control", "no-store");
+        response.setHeader("X-Content-Type-Options", "nosniff");
+        long cursor = firstCursor;
+        try {
+            OutputStream output = response.getOutputStream();
+            while (true) {
+                // The id lets a client that has received no event resume without a gap.
+                writeMessage(output, ": heartbeat\nid: " + cursor);
+                output.flush();
+                cursor = writeEventsUntilHeartbeat(output, cursor);
+                // The stream ends for a removed user, and on a coordinator without a quorum, which gets no events.
+                call.reauthenticateUser();
+                events.readLastSequence();
+            }
+        } catch (IOException | ApiException | CompletionException | ExecutionException e) {
+            LOG.debug("An event stream ended at cursor {}", cursor, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private long writeEventsUntilHeartbeat(OutputStream output, long firstCursor)
+            throws IOException, InterruptedException, ExecutionException {
+        long deadlineNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
+        long cursor = firstCursor;
+        for (Duration remaining = HEARTBEAT_INTERVAL;
+                !remaining.isNegative();
+                remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
+            service.awaitEventAfter(cursor, remaining).get();
+            EventPage page = events.readPage(cursor, PAGE_SIZE);
+            for (LogEntry entry : page.events()) {
+                writeMessage(output, "id: " + ++cursor + "\ndata: " + ApiJson.formatJson(entry));
+            }
+            output.flush();
+            if (page.events().size() < PAGE_SIZE) {
+                Thread.sleep(BATCH_DELAY_MS);
+            }
+        }
+        return cursor;
+    }
+
+    private static void writeMessage(OutputStream output, String fields) throws IOException {
+        output.write((fields + "\n\n").getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,65 @@
+package io.mergeq.coordinator.monitoring;
+
+import io.mergeq.api.ApiJson;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.QueueEvent;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+
+/** The counters and histograms that events update. Label values are enum constants, never users' text. */
+final class EventMetrics {
+    private final MeterRegistry registry;
+    private final Timer landLatency;
+
+    EventMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        this.landLatency = Timer.builder("mergeq.land.latency")
+                .description("Time from acceptance to landing")
+                .serviceLevelObjectives(
+                        IntStream.of(1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 60, 75, 90, 120, 180, 240, 480)
+                                .mapToObj(Duration::ofMinutes)
+                                .toArray(Duration[]::new))
+                .register(registry);
+        // Prometheus computes no increase for the first sample of a series, so every series starts at 0.
+        for (BuildKind kind : BuildKind.values()) {
+            for (BuildResult result : BuildResult.values()) {
+                countBuilds(kind, result, 0, 0);
+            }
+        }
+    }
+
+    void recordEvent(LoggedEvent logged) {
+        if (logged.event() instanceof QueueEvent.BuildFinished finished) {
+            countBuilds(
+                    finished.build().kind(),
+                    finished.report().result(),
+                    1,
+                    logged.timeMs() - finished.build().fundedAtMs());
+        } else if (logged.event() instanceof QueueEvent.ChangeResolved resolved
+                && resolved.outcome().verdict().state() == FinalState.LANDED) {
+            landLatency.record(
+                    Duration.ofMillis(logged.timeMs() - resolved.outcome().acceptedAtMs()));
+        }
+    }
+
+    private void countBuilds(BuildKind kind, BuildResult result, int buildCount, long slotTimeMs) {
+        Tags tags = Tags.of("kind", ApiJson.formatEnum(kind), "result", ApiJson.formatEnum(result));
+        Counter.builder("mergeq.builds.finished")
+                .description("Builds that released their slots")
+                .tags(tags)
+                .register(registry)
+                .increment(buildCount);
+        Counter.builder("mergeq.build.slot.seconds")
+                .description("Slot time of finished builds")
+                .tags(tags)
+                .register(registry)
+                .increment(slotTimeMs / 1000.0);
+    }
+}

@@ -1,0 +1,99 @@
+package io.mergeq.coordinator.monitoring;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.CursorExpiredException;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Clock;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Updates the metrics and the operator's log once a second, on its own thread. A scrape needs no credentials, so it
+ * reads only the latest values and never reaches the state thread.
+ */
+public final class QueueMonitor implements AutoCloseable {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private static final Logger LOG = LoggerFactory.getLogger(QueueMonitor.class);
+    private static final long INTERVAL_MS = 1_000;
+    private static final int PAGE_SIZE = 1_000;
+
+    /** Loading a snapshot adds millions of events at once. Only this many of the latest are read. */
+    private static final int MAX_BACKLOG = 50_000;
+
+    private final QueueService service;
+    private final long startedAtMs;
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final EventMetrics eventMetrics = new EventMetrics(registry);
+    private final StateMetrics stateMetrics;
+    private final Thread thread = new Thread(this::monitorQueue, "queue-monitor");
+    private long cursor;
+
+    private QueueMonitor(QueueService service, Clock clock) {
+        this.service = service;
+        this.startedAtMs = clock.millis();
+        this.stateMetrics = new StateMetrics(registry, service, clock);
+        new JvmMemoryMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+    }
+
+    public static QueueMonitor start(QueueService service, Clock clock) {
+        QueueMonitor monitor = new QueueMonitor(service, clock);
+        monitor.thread.setDaemon(true);
+        monitor.thread.start();
+        return monitor;
+    }
+
+    /** Returns the metrics in the Prometheus text format. */
+    public String formatMetrics() {
+        return registry.scrape();
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+        registry.close();
+    }
+
+    private void monitorQueue() {
+        try {
+            while (true) {
+                try {
+                    readNewEvents();
+                    stateMetrics.sampleQueue();
+                } catch (ExecutionException e) {
+                    LOG.debug("Cannot sample the queue; its metrics keep their values", e);
+                } catch (CursorExpiredException | RuntimeException e) {
+                    LOG.warn("Cannot read the events after {}; retrying in {} ms", cursor, INTERVAL_MS, e);
+                }
+                Thread.sleep(INTERVAL_MS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void readNewEvents() throws CursorExpiredException {
+        long lastSequence = service.getHistory().getLastEventSequence();
+        cursor = Math.max(cursor, lastSequence - MAX_BACKLOG);
+        for (long remainingCount = lastSequence - cursor; remainingCount > 0; remainingCount -= PAGE_SIZE) {
+            for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
+                cursor++;
+                // A restarted node applies old log entries again.
+                if (logged.timeMs() >= startedAtMs) {
+                    eventMetrics.recordEvent(logged);
+                    EventLogger.logEvent(logged);
+                }
+            }
+        }
+    }
+}

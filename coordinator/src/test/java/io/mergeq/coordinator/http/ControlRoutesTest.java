@@ -1,0 +1,88 @@
+package io.mergeq.coordinator.http;
+
+import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.ControlPage;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.client.ControlClient;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.LogEvent;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ControlRoutesTest {
+    @AutoClose
+    private final ServerFixture server = new ServerFixture();
+
+    private final ControlClient controls = server.createClient("admin").getControls();
+
+    @Test
+    void onlyAdministratorsUseControlsButEveryUserListsThem() {
+        ControlClient submitter = server.client.getControls();
+        server.client.submitChange(ServerFixture.createRequest("a", "x"));
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, () -> submitter.pauseLanding("reason"));
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, submitter::resumeLanding);
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, () -> submitter.setBudget(1));
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, () -> submitter.setWorkerDrained("w", true));
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, () -> submitter.setWorkerDrained("w", false));
+        assertErrorCode(ErrorCode.PERMISSION_DENIED, () -> submitter.setChangeUrgent("a", true));
+
+        controls.setChangeUrgent("a", true);
+        assertThat(controls.setBudget(7).budget()).isEqualTo(7);
+
+        assertThat(server.client.getChange("a").urgent()).isTrue();
+        ControlPage first = submitter.listControls(null, 1);
+        assertThat(first.events()).extracting(LogEntry::event).containsExactly(new LogEvent.BudgetChanged(7, "admin"));
+        assertThat(submitter.listControls(first.nextCursor(), 5).events())
+                .extracting(LogEntry::event)
+                .containsExactly(new LogEvent.UrgencyChanged("a", true, "admin"));
+    }
+
+    @Test
+    void delayedCopiesDoNotUndoALaterRequest() throws Exception {
+        controls.setBudget(1);
+        controls.setBudget(2);
+
+        assertThat(sendControl("/v1/queue/budget?control_version=0", "{'budget':1}")
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(ServerFixture.parseError(sendControl("/v1/queue/budget?control_version=1", "{'budget':3}"))
+                        .code())
+                .isEqualTo(ErrorCode.STALE_CONTROL);
+
+        assertThat(server.client.getQueueSummary().budget()).isEqualTo(2);
+        assertThat(controls.listControls(null, 5).events()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "/v1/queue/budget | {} | budget is required",
+                "/v1/queue/budget | {'budget':-1} | budget must be at least 0",
+                "/v1/queue/budget | {'budget':1.5} | budget",
+                "/v1/queue/pause | {'reason':' '} | reason must not be blank",
+                "/v1/queue/resume?version=0 | {} | not a known query parameter",
+                "/v1/changes/a/urgency | {} | urgent is required",
+                "/v1/changes/a/urgency | {'urgent':true} | change a does not exist",
+                "/v1/workers/w/drain | {} | worker w has no open session"
+            })
+    void refusesInvalidRequestsWithoutEffect(String path, String body, String expectedMessage) throws Exception {
+        assertThat(ServerFixture.parseError(sendControl(path, body)).message()).contains(expectedMessage);
+        assertThat(server.client.getQueueSummary().controlVersion()).isZero();
+    }
+
+    private HttpResponse<String> sendControl(String path, String body) throws Exception {
+        return ServerFixture.HTTP.send(
+                server.createBuilder(path, "admin")
+                        .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+}

@@ -1,0 +1,164 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.networknt.schema.InputFormat;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import io.mergeq.api.ApiJson;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.SessionId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new route needs an entry in {@code io.mergeq.api.openapi.Operations}, and a request in this test. */
+class OpenApiTest {
+    /** The operations that need a repository or a worker to succeed. Only their refusal is exercised here. */
+    private static final Set<String> REFUSED_OPERATIONS =
+            Set.of("POST /v1/branch-submissions", "GET /v1/builds/{id}/log");
+
+    @AutoClose
+    private final ServerFixture server = new ServerFixture();
+
+    private final Set<String> testedOperations = new HashSet<>();
+    private JsonNode document;
+
+    @BeforeEach
+    void readDocument() throws IOException {
+        document =
+                ApiJson.MAPPER.readTree(server.sendAnonymousGet("/openapi.json").body());
+        // Clients must tolerate new fields, but this server must send none that it does not describe.
+        for (JsonNode schema : document.at("/components/schemas")) {
+            if (schema.has("properties")) {
+                ((ObjectNode) schema).put("additionalProperties", false);
+            }
+        }
+    }
+
+    @Test
+    void describesExactlyTheServedRoutes() {
+        assertThat(server.listRoutes())
+                .filteredOn(route -> !route.startsWith("HEAD "))
+                .containsExactlyInAnyOrderElementsOf(listOperations());
+        assertThat(document.findValuesAsText("operationId")).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void requestsAndResponsesOfEveryOperationMatchTheirSchemas() throws Exception {
+        String change = "{'id':'a','targets':['x'],'simulation':{'duration_s':1,'defects':[{'target':'x'}]}}";
+        checkExchange("POST /v1/changes", change, 200);
+        checkExchange(
+                "POST /v1/change-batches",
+                "{'changes':[" + change.replace("'a'", "'b'") + "," + change.replace("1", "2") + "]}",
+                200);
+        server.service.applyCommand(new Command.OpenSession(new SessionId("s"), "w", 4));
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of()));
+        checkExchange("GET /v1/changes/b?wait_ms=1", "", 200);
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(1), new SessionId("s"), BuildReport.of(BuildResult.PASSED)));
+        checkExchange("POST /v1/queue/pause?control_version=0", "{'reason':'incident'}", 200);
+        checkExchange("POST /v1/queue/resume?control_version=0", "", 409);
+        checkExchange("POST /v1/queue/resume", "", 200);
+        checkExchange("POST /v1/queue/budget", "{'budget':3}", 200);
+        checkExchange("POST /v1/workers/w/drain", "", 200);
+        checkExchange("POST /v1/workers/w/undrain", "", 200);
+        checkExchange("POST /v1/changes/b/urgency", "{'urgent':true}", 200);
+        checkExchange("GET /v1/changes?state=pending&author=admin&target=x&limit=1", "", 200);
+        checkExchange("POST /v1/changes/b/cancel", "", 200);
+        checkExchange("GET /v1/changes/a", "", 200);
+        checkExchange("GET /v1/builds/b1/log", "", 404);
+        checkExchange("POST /v1/branch-submissions", "{'id':'c','ref':'topic'}", 400);
+        checkExchange("GET /v1/changes/absent", "", 404);
+        for (String operation : listOperations()) {
+            if (operation.startsWith("GET ") && !operation.contains("{") && !testedOperations.contains(operation)) {
+                checkExchange(operation, "", 200);
+            }
+        }
+        server.service.awaitedPeerIds = List.of("peer");
+        checkExchange("GET /readyz", "", 503);
+
+        assertThat(testedOperations).containsExactlyInAnyOrderElementsOf(listOperations());
+    }
+
+    /** Sends a request with and without a token. Single quotes in {@code body} stand for double quotes. */
+    private void checkExchange(String requestLine, String body, int expectedStatus) throws Exception {
+        String[] parts = requestLine.split("[ ?&]", -1);
+        String name = listOperations().stream()
+                .filter(candidate -> (parts[0] + " " + parts[1]).matches(candidate.replaceAll("\\{\\w+}", "[^/]+")))
+                .findFirst()
+                .orElseThrow();
+        JsonNode operation =
+                document.get("paths").get(name.substring(name.indexOf('/'))).get(parts[0].toLowerCase(Locale.ROOT));
+        for (int index = 2; index < parts.length; index++) {
+            assertThat(operation.get("parameters").findValuesAsText("name"))
+                    .contains(parts[index].replaceAll("=.*", ""));
+        }
+        String json = body.replace('\'', '"');
+        assertThat(operation.has("requestBody")).as("%s has a body", name).isEqualTo(!json.isEmpty());
+        if (!json.isEmpty()) {
+            assertMatchesSchema(operation.get("requestBody"), json);
+        }
+        HttpRequest request = server.createBuilder(requestLine.substring(requestLine.indexOf('/')), "admin")
+                .method(parts[0], HttpRequest.BodyPublishers.ofString(json))
+                .build();
+        checkResponse(operation, request, expectedStatus);
+        checkResponse(
+                operation,
+                HttpRequest.newBuilder(request, (header, value) -> false).build(),
+                operation.has("security") ? 401 : expectedStatus);
+        if (expectedStatus == 200 || REFUSED_OPERATIONS.contains(name)) {
+            testedOperations.add(name);
+        }
+    }
+
+    private void checkResponse(JsonNode operation, HttpRequest request, int expectedStatus) throws Exception {
+        HttpResponse<InputStream> response =
+                ServerFixture.HTTP.send(request, HttpResponse.BodyHandlers.ofInputStream());
+        try (InputStream body = response.body()) {
+            assertThat(response.statusCode()).as("%s", request).isEqualTo(expectedStatus);
+            JsonNode responses = operation.get("responses");
+            JsonNode description = responses.get(responses.has("" + expectedStatus) ? "" + expectedStatus : "default");
+            String mediaType =
+                    response.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+            assertThat(description.get("content").fieldNames()).toIterable().containsExactly(mediaType);
+            if (mediaType.equals("application/json")) {
+                assertMatchesSchema(description, new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+    }
+
+    private void assertMatchesSchema(JsonNode message, String json) {
+        ObjectNode schema = message.at("/content/application~1json/schema").deepCopy();
+        schema.set("components", document.get("components"));
+        assertThat(SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                        .getSchema(schema)
+                        .validate(json, InputFormat.JSON))
+                .as("errors in %s", json)
+                .isEmpty();
+    }
+
+    private List<String> listOperations() {
+        return document.get("paths").properties().stream()
+                .flatMap(path -> path.getValue().properties().stream()
+                        .map(method -> method.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey()))
+                .toList();
+    }
+}
