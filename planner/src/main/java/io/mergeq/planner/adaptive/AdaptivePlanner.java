@@ -219,6 +219,7 @@ public final class AdaptivePlanner implements Planner {
         });
     }
 
+    @Override
     public boolean prepareRound(long nowMs) {
         roundTimeMs = nowMs;
         for (Head head : proposedHeads) {
