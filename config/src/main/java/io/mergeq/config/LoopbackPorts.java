@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 public final class LoopbackPorts {
     // Below every common ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
     private static final int MIN_PORT = 10_000;
-    private static final int MAX_PORT = 20_000;
+    private static final int MAX_PORT = 16_000;
     private static final int MAX_ATTEMPTS = 100;
 
     private LoopbackPorts() {}

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Opens each stream on a gRPC channel of its own, so that a worker holds one connection and never reuses a stalled one. */
 final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable {
@@ -109,10 +110,11 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
             Status status = Status.fromThrowable(error);
             loop.execute(() -> {
                 if (loggedFailures.put(address, status.getCode()) != status.getCode()) {
-                    LOGGER.info(
-                            "The stream to coordinator {} closed: {}",
-                            address,
-                            channel.isShutdown() ? "closed by this worker" : error.getMessage());
+                    LOGGER.atLevel(status.getCode() == Status.Code.UNAUTHENTICATED ? Level.WARN : Level.INFO)
+                            .log(
+                                    "The stream to coordinator {} closed: {}",
+                                    address,
+                                    channel.isShutdown() ? "closed by this worker" : error.getMessage());
                 }
                 onClosed.run();
             });

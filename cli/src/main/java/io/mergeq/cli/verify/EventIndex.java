@@ -54,6 +54,11 @@ public final class EventIndex {
             this.fundedAtMs = fundedAtMs;
             this.budget = budget;
         }
+
+        /** Returns whether the slot was released because {@code run} had stopped, rather than by the end of its session. */
+        boolean isReleasedByReportOf(BuildRun run) {
+            return run.result() != null && result != null && !result.equals("lost");
+        }
     }
 
     private final Map<String, ChangeEvents> changes = new LinkedHashMap<>();

@@ -36,10 +36,7 @@ public record Verification(long eventCount, List<CheckResult> checks) {
         checks.add(runCheck("P1", "clients", new ClientCheck(records, toleranceMs)::checkResponses));
         checks.add(runCheck("P2", "workers", workers::checkResults));
         checks.add(runCheck("P3", "workers", workers::checkBudget));
-        checks.add(runCheck(
-                "P4",
-                "faults",
-                () -> new QuorumCheck(records, toleranceMs).checkQuorumLosses(workers.isLogClockAhead())));
+        checks.add(runCheck("P4", "faults", new QuorumCheck(records, toleranceMs)::checkQuorumLosses));
         checks.add(runCheck("P5", "workers", workers::checkRefunds));
         checks.add(runCheck("P6", "workers", workers::checkStarts));
         checks.sort(Comparator.comparing(CheckResult::promise));

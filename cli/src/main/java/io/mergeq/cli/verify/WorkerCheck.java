@@ -4,8 +4,10 @@ import static io.mergeq.cli.verify.CheckException.requireRecords;
 import static io.mergeq.cli.verify.CheckException.requireTrue;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeMultiset;
-import com.google.common.math.Quantiles;
+import com.google.common.collect.TreeRangeSet;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
@@ -26,6 +28,10 @@ import java.util.Set;
  * them to the log through its order.
  */
 final class WorkerCheck {
+    private static final long MAX_REFUND_DELAY_MS = 5_000;
+    /** How long after its end a fault may still delay reports: a keepalive timeout and an election. */
+    private static final long RECOVERY_MS = 15_000;
+
     private record FundedRun(BuildRun run, BuildEvents events) {}
 
     private record PathKey(String kind, List<String> tree) {}
@@ -103,26 +109,44 @@ final class WorkerCheck {
         return "at most " + maxRunningCount + " builds ran at once, and none ran after the release of its slot";
     }
 
+    /** A slot was still charged when any build that was released before it stopped, which bounds its delay from below. */
     String checkRefunds() {
-        List<Long> delaysMs = new ArrayList<>();
-        for (FundedRun funded : fundedRuns) {
+        long latestStopMs = 0;
+        long maxDelayMs = 0;
+        RangeSet<Long> healthyTime = TreeRangeSet.create(List.of(Range.<Long>all()));
+        records.faults()
+                .forEach(fault -> healthyTime.remove(Range.closed(fault.startMs(), fault.endMs() + RECOVERY_MS)));
+        for (FundedRun funded : fundedRuns.stream()
+                .sorted(Comparator.comparingLong(funded -> funded.events().releasedCursor))
+                .toList()) {
             BuildRun run = funded.run();
             requireTrue(
                     !"cancelled".equals(run.result()) || funded.events().cancelCursor != EventIndex.NEVER,
                     "build %s stopped as cancelled without a request",
                     run.build());
-            boolean isReleased = funded.events().releasedCursor != EventIndex.NEVER;
-            requireTrue(isReleased || !records.hasEnded(), "the slot of build %s was never released", run.build());
-            if (isReleased && run.result() != null) {
-                delaysMs.add(funded.events().releasedAtMs - run.endMs());
+            requireTrue(
+                    funded.events().releasedCursor != EventIndex.NEVER || !records.hasEnded(),
+                    "the slot of build %s was never released",
+                    run.build());
+            if (funded.events().isReleasedByReportOf(run)) {
+                latestStopMs = Math.max(latestStopMs, run.endMs());
+                long delayMs = healthyTime.subRangeSet(Range.closed(run.endMs(), latestStopMs)).asRanges().stream()
+                                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                                .sum()
+                        - toleranceMs;
+                requireTrue(
+                        delayMs <= MAX_REFUND_DELAY_MS || records.faults().isEmpty(),
+                        "build %s held its slot for %d ms without a fault after it stopped",
+                        run.build(),
+                        delayMs);
+                maxDelayMs = Math.max(maxDelayMs, delayMs);
             }
         }
         requireAllWorkers();
-        String detail = "each of " + delaysMs.size() + " stopped builds released its slot";
-        return delaysMs.isEmpty() || isLogClockAhead()
-                ? detail
-                : detail + ", after a median of "
-                        + Math.round(Quantiles.median().compute(delaysMs)) + " ms";
+        requireRecords(
+                maxDelayMs <= MAX_REFUND_DELAY_MS,
+                "a slot was released " + maxDelayMs + " ms late, and there is no fault log to explain it");
+        return "stopped builds released their slots in order, within " + MAX_REFUND_DELAY_MS + " ms outside faults";
     }
 
     String checkStarts() {
@@ -155,12 +179,6 @@ final class WorkerCheck {
         }
         requireAllWorkers();
         return "each of " + startedBuilds.size() + " builds started once, where it was funded, and duplicated no other";
-    }
-
-    /** Returns whether some build started before the log's time of its funding. */
-    boolean isLogClockAhead() {
-        return fundedRuns.stream()
-                .anyMatch(funded -> funded.events().fundedAtMs > funded.run().startMs() + toleranceMs);
     }
 
     private void checkResult(BuildEvents build) {
