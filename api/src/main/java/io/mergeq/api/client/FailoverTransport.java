@@ -64,7 +64,7 @@ final class FailoverTransport {
                     preferredIndex = index;
                     return response;
                 } catch (ApiException e) {
-                    if (!e.getCode().isRetryable()) {
+                    if (!e.getCode().isRetryable() && e.getCode() != ErrorCode.INTERNAL) {
                         preferredIndex = index;
                         throw e;
                     }
@@ -83,7 +83,13 @@ final class FailoverTransport {
                 }
             }
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-            if (elapsed.plusMillis(backoffMs).compareTo(retryTimeout) >= 0) {
+            // An internal error may be one coordinator's fault, such as a failed disk, but not if all of them report
+            // it.
+            long internalErrorCount = errors.values().stream()
+                    .filter(error -> error.code() == ErrorCode.INTERNAL)
+                    .count();
+            if (internalErrorCount == coordinators.size()
+                    || elapsed.plusMillis(backoffMs).compareTo(retryTimeout) >= 0) {
                 throw combineErrors(errors);
             }
             sleepWithJitter(backoffMs);

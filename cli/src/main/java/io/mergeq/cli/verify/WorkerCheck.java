@@ -13,6 +13,7 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.cli.verify.EventIndex.BuildEvents;
 import io.mergeq.cli.verify.EventIndex.ChangeEvents;
+import io.mergeq.core.ChangeId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -201,7 +202,7 @@ final class WorkerCheck {
                 run.result());
         Set<String> tree = Set.copyOf(run.tree());
         requireTrue(
-                funding.head().equals(Iterables.getLast(run.tree(), ""))
+                funding.head().equals(Iterables.getLast(run.tree(), ChangeId.MAINLINE.value()))
                         && tree.containsAll(funding.assumesLanded())
                         && Collections.disjoint(tree, funding.assumesNotLanded()),
                 "build %s ran the tree %s, which differs from its funded path",

@@ -4,6 +4,7 @@ import io.javalin.http.ContentType;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
+import java.io.IOException;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -31,11 +32,14 @@ final class ProtocolErrorHandler extends ErrorHandler {
             String message,
             @Nullable Throwable cause,
             Callback callback) {
+        ApiException failure = new ApiException(getErrorCode(status), message);
+        if (cause instanceof IOException && HttpStatus.isServerError(status)) {
+            // Jetty fails the open requests in this way when it stops.
+            failure = new ApiException(ErrorCode.UNAVAILABLE, "the connection is closing");
+            response.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
+            response.getHeaders().put(HttpHeader.RETRY_AFTER, 1);
+        }
         response.getHeaders().put(HttpHeader.CONTENT_TYPE, ContentType.JSON);
-        Content.Sink.write(
-                response,
-                true,
-                ApiJson.formatJson(new ApiException(getErrorCode(status), message).getError()),
-                callback);
+        Content.Sink.write(response, true, ApiJson.formatJson(failure.getError()), callback);
     }
 }

@@ -11,6 +11,7 @@ final class WorkloadCheck implements PromiseCheck {
     private final LogState state;
     private final GroundTruth truth;
     private final RunConditions conditions;
+    private int acceptedCount;
 
     WorkloadCheck(LogState state, GroundTruth truth, RunConditions conditions) {
         this.state = state;
@@ -26,7 +27,7 @@ final class WorkloadCheck implements PromiseCheck {
     @Override
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted accepted) {
-            int index = state.changes.size();
+            int index = acceptedCount++;
             require(
                     index < truth.getChanges().size()
                             && truth.getChanges().get(index).id().equals(accepted.change()),
@@ -53,7 +54,7 @@ final class WorkloadCheck implements PromiseCheck {
 
     @Override
     public void onLogEnd() {
-        int missingCount = truth.getChanges().size() - state.changes.size();
+        int missingCount = truth.getChanges().size() - acceptedCount;
         require(missingCount == 0, "%d changes of the workload were never accepted", missingCount);
     }
 }
