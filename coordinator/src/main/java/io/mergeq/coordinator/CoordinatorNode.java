@@ -8,6 +8,9 @@ import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.http.HttpServer;
+import io.mergeq.coordinator.landing.Lander;
+import io.mergeq.coordinator.landing.LanderThread;
+import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
 import io.mergeq.coordinator.rpc.PeerClient;
@@ -16,6 +19,7 @@ import io.mergeq.coordinator.rpc.WorkerEndpoint;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.protocol.loop.ThreadEventLoop;
 import io.mergeq.replication.NodeTransport;
@@ -25,6 +29,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -80,11 +85,12 @@ public final class CoordinatorNode implements AutoCloseable {
         transport.addWorkerService(new WorkerEndpoint(loop, controller.getWorkerGateway()));
         BuildLogReader logs = ClusterLogStore.open(config.dataDirectory(), transport);
         transport.start();
-        Optional<BranchService> branches = openRepository(config, controller.getQueueService());
+        Optional<BranchService> branches = openRepository(config, controller.getQueueService(), store);
         addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, branches)::close);
     }
 
-    private Optional<BranchService> openRepository(CoordinatorConfig config, QueueService service) throws IOException {
+    private Optional<BranchService> openRepository(CoordinatorConfig config, QueueService service, QueueStore store)
+            throws IOException {
         if (config.repository().isEmpty()) {
             return Optional.empty();
         }
@@ -93,6 +99,12 @@ public final class CoordinatorNode implements AutoCloseable {
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
         BranchService branches = BranchService.start(config, service, mirror, targets);
         addCloseAction(branches::close);
+        Lander lander = new Lander(
+                LandingQueue.of(service, store::findSubmission),
+                mirror,
+                new MainlineInspector(mirror, targets),
+                InstantSource.system());
+        addCloseAction(LanderThread.start(service, lander)::close);
         return Optional.of(branches);
     }
 

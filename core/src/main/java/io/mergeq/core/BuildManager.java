@@ -140,7 +140,8 @@ final class BuildManager {
     void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed) {
         List<String> sharedTargets = null;
         for (Build build : head.getBuilds()) {
-            if (build.includesDependency(dependency) != landed) {
+            if (build.includesDependency(dependency) != landed
+                    && build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
                 if (sharedTargets == null) {
                     sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
                 }

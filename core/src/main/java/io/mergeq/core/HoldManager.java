@@ -1,8 +1,7 @@
 package io.mergeq.core;
 
-import java.util.HashSet;
 import java.util.NavigableSet;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,24 +41,23 @@ final class HoldManager {
         }
     }
 
-    /** Releases, in queue order, the held changes that {@code filter} selects, except those whose parent stays held. */
-    void releaseChanges(Predicate<PendingChange> filter) {
-        for (PendingChange change : state.mainline.getHeldChanges()) {
-            if (!hasHeldParent(change) && (change.holdReason == HoldReason.PARENT_HELD || filter.test(change))) {
-                releaseChange(change);
-            }
-        }
+    /** Releases the changes whose hold reason no longer applies, except those whose parent stays held. */
+    void releaseDueChanges() {
+        releaseChanges(change -> false);
     }
 
-    /** Releases {@code root} and its stack descendants, so that a verdict of {@code root} reaches them. */
-    void releaseStack(PendingChange root) {
-        Set<ChangeId> releasedIds = new HashSet<>();
-        for (PendingChange change : state.mainline.getHeldChanges()) {
-            if (change == root || releasedIds.contains(change.getSpec().parent())) {
-                releasedIds.add(change.getId());
-                releaseChange(change);
-            }
+    /** Like {@link #releaseDueChanges}, and also releases the changes that {@code filter} selects. */
+    void releaseChanges(Predicate<PendingChange> filter) {
+        releaseWhile(change -> !hasHeldParent(change) && (isReleaseDue(change) || filter.test(change)));
+    }
+
+    /** Releases {@code root} and its stack children where they are held, so that a verdict of {@code root} reaches them. */
+    void releaseForVerdict(PendingChange root, Verdict verdict) {
+        if (root.holdReason != null) {
+            releaseChange(root);
         }
+        releaseChanges(change -> verdict.state() != FinalState.LANDED
+                && root.getId().equals(change.getSpec().parent()));
     }
 
     /** Holds {@code change} if it is in the graph, and makes it affect every target. */
@@ -75,6 +73,27 @@ final class HoldManager {
 
     boolean hasHeldParent(PendingChange change) {
         return state.mainline.heldChanges.containsKey(change.getSpec().parent());
+    }
+
+    /** A parent that was released once follows its held child in queue order, so one pass may not suffice. */
+    private void releaseWhile(Predicate<PendingChange> filter) {
+        int previousCount = 0;
+        while (previousCount != state.mainline.heldChanges.size()) {
+            previousCount = state.mainline.heldChanges.size();
+            for (PendingChange change : state.mainline.getHeldChanges()) {
+                if (filter.test(change)) {
+                    releaseChange(change);
+                }
+            }
+        }
+    }
+
+    private boolean isReleaseDue(PendingChange change) {
+        return switch (Objects.requireNonNull(change.holdReason)) {
+            case PARENT_HELD, GRAPH_EXTENDED -> true;
+            case REWRITE_CONFLICT -> false;
+            case MAINLINE_BROKEN, MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
+        };
     }
 
     private void releaseChange(PendingChange change) {

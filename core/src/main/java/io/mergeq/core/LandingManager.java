@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies landing intents, and the moves of the mainline that others make. At most one intent is open. */
@@ -77,7 +78,7 @@ final class LandingManager {
 
     private void landChange(LandingIntent.Member member) {
         PendingChange change = state.findUndecidedChange(member.change());
-        if (change != null) {
+        if (change != null && change.pendingParent == null && !holds.hasHeldParent(change)) {
             Build pass = VerdictRules.findEligiblePass(change);
             if (!mainline.isVerified()) {
                 mainline.modifiedTargets.addAll(change.getSpec().targets());
@@ -106,6 +107,7 @@ final class LandingManager {
         mainline.commit = update.commit();
         state.events.add(new MainlineEvent.MainlineUpdated(update));
         update.landedChanges().forEach(this::landChange);
+        checker.recordDirectPush(update.targets());
 
         TargetSet affectedTargets = TargetSet.of(update.targets());
         for (PendingChange change : List.copyOf(state.graph.getChanges())) {
@@ -123,11 +125,8 @@ final class LandingManager {
         if (update.extendsGraph()) {
             widenAffectedChanges(affectedTargets);
         }
-        if (oldCommit != null) {
-            checker.recordDirectPush(update.targets());
-            if (update.rewritten()) {
-                mainline.lastRewrite = new MainlineRewrite(oldCommit, update.commit(), state.timeMs);
-            }
+        if (oldCommit != null && update.rewritten()) {
+            mainline.lastRewrite = new MainlineRewrite(oldCommit, update.commit(), state.timeMs);
         }
         updateRewriteConflicts(update.unmergeableChanges());
     }
@@ -138,7 +137,7 @@ final class LandingManager {
                         && affectedTargets.intersects(change.getSpec().targets()))
                 .toList()
                 .forEach(holds::widenTargets);
-        holds.releaseChanges(change -> change.holdReason == HoldReason.GRAPH_EXTENDED);
+        holds.releaseDueChanges();
     }
 
     private void updateRewriteConflicts(List<ChangeId> unmergeableChanges) {
@@ -149,8 +148,12 @@ final class LandingManager {
             }
         }
         Set<ChangeId> unmergeableIds = Set.copyOf(unmergeableChanges);
-        holds.releaseChanges(
-                change -> change.holdReason == HoldReason.REWRITE_CONFLICT && !unmergeableIds.contains(change.getId()));
+        Predicate<PendingChange> isResolvedConflict =
+                change -> change.holdReason == HoldReason.REWRITE_CONFLICT && !unmergeableIds.contains(change.getId());
+        holds.releaseChanges(isResolvedConflict);
+        mainline.getHeldChanges().stream()
+                .filter(isResolvedConflict)
+                .forEachOrdered(change -> holds.holdChange(change, HoldReason.PARENT_HELD));
     }
 
     private void requireIdleMainline(@Nullable String expectedCommit) throws CommandRejectedException {

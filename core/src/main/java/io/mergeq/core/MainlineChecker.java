@@ -72,6 +72,7 @@ final class MainlineChecker {
             invalidateBuildsBefore(check);
         }
         mainline.failedCheckCount = 0;
+        // Later direct pushes may keep the mainline unverified, which must not prolong these holds.
         holds.releaseChanges(change -> change.holdReason != HoldReason.REWRITE_CONFLICT);
     }
 

@@ -62,9 +62,7 @@ final class VerdictManager {
     }
 
     void resolveChange(PendingChange change, Verdict verdict) {
-        if (change.holdReason != null) {
-            holds.releaseStack(change);
-        }
+        holds.releaseForVerdict(change, verdict);
         int eventIndex = state.events.size();
         for (Build build : List.copyOf(change.runningBuilds)) {
             builds.requestCancel(build, CancelReason.HEAD_RESOLVED);

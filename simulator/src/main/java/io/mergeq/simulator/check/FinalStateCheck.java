@@ -52,6 +52,6 @@ final class FinalStateCheck implements PromiseCheck {
     }
 
     private void requireAccepted(@Nullable String changeId) {
-        require(changeId == null || state.changes.containsKey(changeId), "change %s was never accepted", changeId);
+        require(changeId == null || state.isKnownChange(changeId), "change %s was never accepted", changeId);
     }
 }

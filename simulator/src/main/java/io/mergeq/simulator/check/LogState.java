@@ -25,14 +25,16 @@ final class LogState {
 
     private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
 
-    LogState() {
-        String mainline = ChangeId.MAINLINE.value();
-        changes.put(mainline, new LoggedChange(mainline, List.of(), null));
+    /** The head of every check of the mainline. */
+    private final LoggedChange mainline = new LoggedChange(ChangeId.MAINLINE.value(), List.of(), null);
+
+    boolean isKnownChange(String id) {
+        return changes.containsKey(id) || id.equals(mainline.id);
     }
 
     /** Returns a change that is known to be accepted. */
     LoggedChange getChange(String id) {
-        return Objects.requireNonNull(changes.get(id));
+        return id.equals(mainline.id) ? mainline : Objects.requireNonNull(changes.get(id));
     }
 
     /** Returns a build that is known to hold a slot. */

@@ -1,0 +1,53 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Submission;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The lander's access to the replicated queue. Calls block, and throw an unchecked exception without a quorum. */
+public interface LandingQueue {
+    /** Reads the queue and the payloads of its changes. It runs on the state thread. */
+    interface Reader<T> {
+        T readState(QueueView queue, Function<ChangeId, Submission> submissionsById);
+    }
+
+    <T> T readState(Reader<T> reader);
+
+    /** Commits {@code command}, and returns whether the state machine accepted it. */
+    boolean executeCommand(MainlineCommand command);
+
+    /** Adapts {@code service}. {@code submissionsById} is called only on the state thread. */
+    static LandingQueue of(QueueService service, Function<ChangeId, @Nullable Submission> submissionsById) {
+        return new LandingQueue() {
+            @Override
+            public <T> T readState(Reader<T> reader) {
+                return awaitResult(service.readState((queue, planner) ->
+                        reader.readState(queue, id -> Objects.requireNonNull(submissionsById.apply(id)))));
+            }
+
+            @Override
+            public boolean executeCommand(MainlineCommand command) {
+                return awaitResult(service.executeCommand(command)).isEmpty();
+            }
+        };
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result) {
+        try {
+            return result.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CompletionException(e);
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.HoldReason;
+import io.mergeq.core.LandingIntent;
+import io.mergeq.core.MainlineBreakage;
+import io.mergeq.core.MainlineView;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Submission;
+import io.mergeq.core.VerdictRules;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of the queue's state for one step of the lander.
+ *
+ * @param changes the members of {@code intent}, or without one the changes that can land now
+ * @param rewriteConflicts the changes that are held for {@link HoldReason#REWRITE_CONFLICT}
+ */
+record LandingState(
+        @Nullable String commit,
+        @Nullable LandingIntent intent,
+        boolean paused,
+        @Nullable MainlineBreakage breakage,
+        @Nullable String remoteError,
+        List<BuildRequest.TreeChange> changes,
+        Set<ChangeId> rewriteConflicts) {
+    private static final int MAX_INTENT_SIZE = 1_000;
+
+    static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
+        MainlineView mainline = queue.getMainline();
+        LandingIntent intent = mainline.getIntent();
+        boolean paused = queue.getLandingPause() != null;
+        List<ChangeId> ids = intent != null
+                ? intent.getChanges()
+                : VerdictRules.findLandableChanges(queue, paused ? 0 : MAX_INTENT_SIZE).stream()
+                        .map(PendingChange::getId)
+                        .toList();
+        return new LandingState(
+                mainline.getCommit(),
+                intent,
+                paused,
+                mainline.getBreakage(),
+                mainline.getRemoteError(),
+                ids.stream().map(submissionsById).map(Submission::toTreeChange).toList(),
+                mainline.getHeldChanges().stream()
+                        .filter(change -> change.getHoldReason() == HoldReason.REWRITE_CONFLICT)
+                        .map(PendingChange::getId)
+                        .collect(Collectors.toSet()));
+    }
+}

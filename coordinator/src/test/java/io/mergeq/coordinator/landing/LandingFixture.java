@@ -1,0 +1,221 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.InMemoryChangeHistory;
+import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.MainlineView;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.Submission;
+import io.mergeq.core.Verdict;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * A state machine, a lander and a real remote. Each of the directories {@code x}, {@code y} and {@code z} is a target,
+ * and a build fails if a file in one of its targets contains {@code defect}.
+ */
+final class LandingFixture implements LandingQueue {
+    static final String TARGETS = """
+            format: mergeq-targets/1
+            targets:
+              - {name: x, paths: [x/]}
+              - {name: y, paths: [y/]}
+              - {name: z, paths: [z/]}
+            """;
+
+    private static final SessionId SESSION = new SessionId("session");
+
+    final TestRemote remote;
+    private final Path directory;
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+    private final Mirror workerMirror;
+    private Lander lander;
+
+    LandingFixture(Path directory) throws IOException {
+        this.directory = directory;
+        remote = new TestRemote(directory);
+        remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, TARGETS));
+        workerMirror = openMirror();
+        applyCommand(new Command.InitializeQueue(100));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 100));
+        replaceLeader();
+        runLander();
+    }
+
+    Mirror openMirror() throws IOException {
+        return Mirror.open(Files.createTempDirectory(directory, "mirror"), remote.getUrl());
+    }
+
+    /** Replaces the lander with one that has an empty mirror. */
+    void replaceLeader() throws IOException {
+        Mirror mirror = openMirror();
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        // Every step finds the poll interval elapsed.
+        AtomicLong timeS = new AtomicLong(1_800_000_000);
+        lander = new Lander(
+                this,
+                mirror,
+                new MainlineInspector(mirror, analyzer),
+                () -> Instant.ofEpochSecond(timeS.incrementAndGet()));
+    }
+
+    /** Submits a branch named {@code id} that writes one file. */
+    GitChange submitChange(String id, String path, String content) throws IOException {
+        GitChange change = remote.createBranch(id, Map.of(path, content));
+        submitChange(change, path.substring(0, 1), null);
+        return change;
+    }
+
+    void submitChange(GitChange change, String target, String parent) {
+        ChangeSpec spec = new ChangeSpec(
+                new ChangeId(change.branch()),
+                "ada",
+                "",
+                List.of(target),
+                1,
+                parent == null ? null : new ChangeId(parent));
+        assertThat(applyCommand(new Command.SubmitChange(new Submission(spec, change.toPayload(), "ada", ""))))
+                .isNull();
+    }
+
+    void fundBuild(String id, String... assumesNotLanded) {
+        assertThat(applyCommand(new Command.FundBuild(
+                        new ChangeId(id),
+                        BuildKind.SPECULATIVE,
+                        Stream.of(assumesNotLanded).map(ChangeId::new).toList())))
+                .isNull();
+    }
+
+    /** Funds a build of each of {@code ids} on all its dependencies, and runs builds until none holds a slot. */
+    void runBuilds(String... ids) throws IOException {
+        Stream.of(ids).forEach(this::fundBuild);
+        while (!getView().getLedger().getChargedBuilds().isEmpty()) {
+            Build build = getView().getLedger().getChargedBuilds().iterator().next();
+            boolean running = build.getRecord().state() == BuildState.RUNNING;
+            applyCommand(new Command.FinishBuild(
+                    build.getId(),
+                    SESSION,
+                    running ? runBuild(machine.createBuildRequest(build)) : BuildReport.of(BuildResult.CANCELLED)));
+        }
+    }
+
+    /** Builds {@code id} twice, and proposes its failure as a planner would. */
+    Rejection.Reason buildAndProposeFailure(String id) throws IOException {
+        runBuilds(id);
+        runBuilds(id);
+        return applyCommand(new Command.FailChange(new ChangeId(id), null));
+    }
+
+    Lander.StepResult runStep() {
+        return lander.runStep();
+    }
+
+    /** Runs the lander until it is idle. */
+    void runLander() {
+        assertThat(Stream.generate(this::runStep).limit(100).anyMatch(Lander.StepResult.WAIT_FOR_EVENT::equals))
+                .as("the lander is idle; remote error: %s", getMainline().getRemoteError())
+                .isTrue();
+    }
+
+    /** Returns the reason for rejecting {@code command}, or null. */
+    Rejection.Reason applyCommand(Command command) {
+        Rejection rejection = machine.applyCommand(0, command).rejection();
+        return rejection == null ? null : rejection.reason();
+    }
+
+    Rejection.Reason cancelChange(String id) {
+        return applyCommand(new Command.CancelChange(new ChangeId(id), "ada", false));
+    }
+
+    QueueView getView() {
+        return machine.getView();
+    }
+
+    MainlineView getMainline() {
+        return getView().getMainline();
+    }
+
+    PendingChange getChange(String id) {
+        return getView().findUndecidedChange(new ChangeId(id));
+    }
+
+    Verdict getVerdict(String id) {
+        return history.findChange(new ChangeId(id)).outcome().verdict();
+    }
+
+    void assertFailed(String id, FailureReason expectedReason, String expectedText) {
+        assertThat(getVerdict(id)).isInstanceOfSatisfying(Verdict.Failed.class, failed -> {
+            assertThat(failed.reason()).isEqualTo(expectedReason);
+            assertThat(failed.message()).contains(expectedText);
+        });
+    }
+
+    /** Asserts that the remote and the queue both hold exactly {@code expectedIds} as landed, in this order. */
+    void assertLanded(String... expectedIds) throws IOException {
+        assertThat(remote.listLandedChangeIds()).containsExactly(expectedIds);
+        assertThat(history.getChanges().stream()
+                        .map(FinalChange::outcome)
+                        .filter(ChangeOutcome::isLanded)
+                        .map(outcome -> outcome.spec().id().value()))
+                .containsExactly(expectedIds);
+    }
+
+    @Override
+    public <T> T readState(LandingQueue.Reader<T> reader) {
+        return reader.readState(getView(), machine::findSubmission);
+    }
+
+    @Override
+    public boolean executeCommand(MainlineCommand command) {
+        return applyCommand(command) == null;
+    }
+
+    private BuildReport runBuild(BuildRequest request) throws IOException {
+        ApplyResult result =
+                new ChangeApplier(workerMirror).applyChanges(request.mainlineCommit(), request.changes(), 0);
+        if (result.failure() != null) {
+            return result.failure().toBuildReport();
+        }
+        List<String> arguments = new ArrayList<>(List.of("grep", "--quiet", "defect", result.tip(), "--"));
+        request.targets().stream()
+                .filter(target -> !target.equals(ChangeSpec.ALL_TARGETS))
+                .forEach(arguments::add);
+        return BuildReport.of(
+                workerMirror.getGit().runUnchecked("", arguments).exitStatus() == 0
+                        ? BuildResult.FAILED
+                        : BuildResult.PASSED);
+    }
+}

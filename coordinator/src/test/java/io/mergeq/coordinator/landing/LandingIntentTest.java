@@ -1,0 +1,180 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.FinalState;
+import io.mergeq.core.LandingIntent;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.Verdict;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.IntentPusher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LandingIntentTest {
+    private LandingFixture queue;
+
+    @BeforeEach
+    void createLandableChain(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+        queue.submitChange("a", "x/a", "a");
+        queue.submitChange("b", "x/b", "b");
+        queue.runBuilds("a", "b");
+    }
+
+    @Test
+    void landsEverythingLandableInOnePush() throws IOException {
+        queue.submitChange("unbuilt", "y/u", "u");
+        queue.submitChange("blocked", "y/v", "v");
+        queue.submitChange("c", "z/c", "c");
+        queue.runBuilds("blocked", "c");
+        queue.remote.installHook("pre-receive", "echo push >> pushes");
+        queue.runLander();
+
+        queue.assertLanded("a", "b", "c");
+        assertThat(Path.of(queue.remote.getUrl(), "pushes")).hasContent("push");
+        assertThat(((Verdict.Landed) queue.getVerdict("b")).commit()).isEqualTo(queue.remote.resolveRevision("main~1"));
+        assertThat(queue.getMainline().isVerified()).isTrue();
+    }
+
+    @Test
+    void refusesCancellationOnceIntentCommits() throws IOException {
+        beginLanding();
+        assertThat(queue.cancelChange("b")).isEqualTo(Rejection.Reason.CHANGE_LANDING);
+        queue.runLander();
+        queue.assertLanded("a", "b");
+    }
+
+    @Test
+    void newLeaderPushesSameCommits() throws IOException {
+        LandingIntent intent = beginLanding().intent();
+        queue.replaceLeader();
+        queue.runLander();
+
+        queue.assertLanded("a", "b");
+        assertThat(queue.remote.resolveRevision("main")).isEqualTo(intent.getTipCommit());
+    }
+
+    @Test
+    void completesIntentWhosePushReplyIsLost() throws IOException {
+        // The hook ends git-receive-pack after it has updated the refs, and before it reports that.
+        queue.remote.installHook(
+                "reference-transaction", "if [ \"$1\" = committed ]; then touch killed; kill -9 $PPID; fi");
+        queue.runLander();
+
+        queue.assertLanded("a", "b");
+        assertThat(Path.of(queue.remote.getUrl(), "killed")).exists();
+    }
+
+    @Test
+    void newLeaderCompletesPushedIntentBelowDirectPush() throws IOException {
+        assertThat(pushAsOtherLeader(beginLanding())).isEqualTo(IntentOutcome.Kind.LANDED);
+        String directPush = queue.remote.pushToMainline(Map.of("y/direct", "d"));
+        queue.replaceLeader();
+        queue.runLander();
+
+        queue.assertLanded("a", "b");
+        assertThat(queue.getMainline().getCommit()).isEqualTo(directPush);
+    }
+
+    @Test
+    void doesNotRepeatPushAfterRewind() throws IOException {
+        LandingState state = beginLanding();
+        pushAsOtherLeader(state);
+        queue.remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", state.commit());
+        queue.runLander();
+
+        assertThat(queue.remote.listLandedChangeIds()).isEmpty();
+        assertThat(queue.getVerdict("b").state()).isEqualTo(FinalState.LANDED);
+        assertThat(queue.getMainline().getLastRewrite().oldCommit())
+                .isEqualTo(state.intent().getTipCommit());
+    }
+
+    @Test
+    void latePushOfCompletedIntentHasNoEffect() throws IOException {
+        LandingState state = beginLanding();
+        queue.runLander();
+        queue.submitChange("c", "x/c", "c");
+        queue.runBuilds("c");
+        queue.runLander();
+        pushAsOtherLeader(state);
+        queue.assertLanded("a", "b", "c");
+    }
+
+    @Test
+    void abandonmentDefeatsPushThatIsInFlight() throws Exception {
+        Path remoteDirectory = Path.of(queue.remote.getUrl());
+        queue.remote.installHook("pre-receive", """
+                grep -q refs/heads/main || exit 0
+                touch blocked
+                while [ -e blocked ]; do sleep 0.05; done
+                """);
+        LandingState state = beginLanding();
+        FutureTask<IntentOutcome.Kind> latePush = new FutureTask<>(() -> pushAsOtherLeader(state));
+        new Thread(latePush).start();
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(remoteDirectory.resolve("blocked")));
+
+        queue.applyCommand(new Command.PauseLanding("release", "admin"));
+        queue.runLander();
+        assertThat(queue.cancelChange("b")).isNull();
+        Files.delete(remoteDirectory.resolve("blocked"));
+        assertThat(latePush.get()).isEqualTo(IntentOutcome.Kind.ABANDONED);
+        queue.assertLanded();
+
+        queue.remote.installHook("pre-receive", "");
+        queue.applyCommand(new Command.ResumeLanding("admin"));
+        queue.runLander();
+        queue.assertLanded("a");
+    }
+
+    @Test
+    void restoredQueueAdoptsCommitsOfLaterIntent() throws IOException {
+        LandingState state = beginLanding();
+        List<String> commits = new ChangeApplier(queue.openMirror())
+                .applyChanges(state.commit(), state.changes(), 7)
+                .commits();
+        LandingIntent laterIntent = new LandingIntent(
+                "later", state.commit(), "", 7, List.of(new LandingIntent.Member(new ChangeId("a"), commits.get(0))));
+        new IntentPusher(queue.openMirror())
+                .finishIntent(laterIntent, state.changes().subList(0, 1));
+        queue.runLander();
+        queue.assertLanded("a");
+
+        queue.runBuilds("b");
+        queue.runLander();
+        queue.assertLanded("a", "b");
+    }
+
+    @Test
+    void trailerOnCommitWithoutDiffLandsNothing() throws IOException {
+        queue.remote.checkOutRevision("main");
+        queue.remote.writeFiles(Map.of("x/other", "other"));
+        queue.remote.commitAndPush("main", "Other\n\nMergeq-Change-Id: a");
+        queue.runLander();
+        assertThat(queue.getChange("a")).isNotNull();
+    }
+
+    private LandingState beginLanding() {
+        queue.runStep();
+        assertThat(queue.getMainline().getIntent()).isNotNull();
+        return queue.readState(LandingState::readState);
+    }
+
+    private IntentOutcome.Kind pushAsOtherLeader(LandingState state) throws IOException {
+        return new IntentPusher(queue.openMirror())
+                .finishIntent(state.intent(), state.changes())
+                .kind();
+    }
+}

@@ -1,0 +1,88 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.FailureReason;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemoteFaultTest {
+    private static final String[] IDS = {"a", "b", "c", "d", "e"};
+
+    private LandingFixture queue;
+
+    @BeforeEach
+    void createLandableChanges(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+        for (String id : IDS) {
+            queue.submitChange(id, (id.equals("d") ? "y/" : "x/") + id, id);
+        }
+        queue.runBuilds(IDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void backsOffWhileRemoteIsDown(int stepCountBeforeOutage) throws IOException {
+        for (int step = 0; step < stepCountBeforeOutage; step++) {
+            queue.runStep();
+        }
+        Path remoteDirectory = Path.of(queue.remote.getUrl());
+        Path movedDirectory = Files.move(remoteDirectory, remoteDirectory.resolveSibling("moved"));
+        assertBacksOff("does not appear to be a git repository");
+        Files.move(movedDirectory, remoteDirectory);
+        assertRecovers();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "refs/, unavailable",
+        "refs/mergeq/, unknown namespace",
+        "refs/heads/main, API rate limit exceeded",
+        "refs/heads/main, GH006: Protected branch update failed"
+    })
+    void failsNothingWhileHookDeclinesEveryLanding(String declinedRef, String message) throws IOException {
+        queue.remote.installHook(
+                "pre-receive", "if grep -q " + declinedRef + "; then echo " + message + "; exit 1; fi");
+        assertBacksOff(message);
+        queue.remote.installHook("pre-receive", "");
+        assertRecovers();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pre-receive, $(grep refs/heads/main | cut -c 42-81)", "update, $3"})
+    void failsOnlyChangeThatHookDeclines(String hook, String newCommit) throws IOException {
+        queue.remote.installHook(
+                hook,
+                "if git cat-file -e " + newCommit + ":y/d 2>/dev/null; then echo 'y/d holds a secret'; exit 1; fi");
+        queue.runLander();
+
+        queue.assertLanded("a", "b", "c", "e");
+        queue.assertFailed("d", FailureReason.PUSH_REJECTED, "y/d holds a secret");
+    }
+
+    @Test
+    void splitsPushThatExceedsCommitLimit() throws IOException {
+        queue.remote.installHook("update", "[ $1 != refs/heads/main ] || [ $(git rev-list --count $2..$3) -le 2 ]");
+        assertRecovers();
+    }
+
+    private void assertBacksOff(String expectedError) {
+        assertThat(Stream.generate(queue::runStep).limit(16)).contains(Lander.StepResult.BACK_OFF);
+        assertThat(queue.getMainline().getRemoteError()).contains(expectedError);
+        assertThat(queue.getView().getPendingChanges()).hasSize(IDS.length);
+    }
+
+    private void assertRecovers() throws IOException {
+        queue.runLander();
+        queue.assertLanded(IDS);
+        assertThat(queue.getMainline().getRemoteError()).isNull();
+    }
+}

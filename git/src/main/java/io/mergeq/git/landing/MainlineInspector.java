@@ -1,0 +1,117 @@
+package io.mergeq.git.landing;
+
+import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.LandingIntent;
+import io.mergeq.core.MainlineUpdate;
+import io.mergeq.core.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.git.targets.TargetImpact;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a move of the mainline that no intent made. */
+public final class MainlineInspector {
+    /** Bounds the search for trailers. */
+    private static final int MAX_INSPECTED_COMMITS = 100_000;
+
+    private final Mirror mirror;
+    private final ChangeApplier applier;
+    private final TargetAnalyzer analyzer;
+
+    public MainlineInspector(Mirror mirror, TargetAnalyzer analyzer) {
+        this.mirror = mirror;
+        this.applier = new ChangeApplier(mirror);
+        this.analyzer = analyzer;
+    }
+
+    /**
+     * Compares {@code oldCommit} with the fetched {@code commit}.
+     *
+     * @param submissions the pending and held changes
+     * @param rewriteConflicts the changes that are held because they conflicted with an earlier rewrite
+     */
+    public MainlineUpdate inspectUpdate(
+            String oldCommit, String commit, List<Submission> submissions, Set<ChangeId> rewriteConflicts)
+            throws GitException {
+        List<BuildRequest.TreeChange> changes =
+                submissions.stream().map(Submission::toTreeChange).toList();
+        boolean oldCommitPresent = tryFetchCommit(oldCommit);
+        boolean rewritten = !oldCommitPresent || !mirror.isAncestor(oldCommit, commit);
+        List<ChangeId> unmergeableChanges = new ArrayList<>();
+        for (BuildRequest.TreeChange change : changes) {
+            boolean knownConflict = rewriteConflicts.contains(change.id());
+            if ((rewritten || knownConflict)
+                    && findFailure(commit, change) == FailureReason.MERGE_CONFLICT
+                    && (knownConflict || !oldCommitPresent || findFailure(oldCommit, change) == null)) {
+                unmergeableChanges.add(change.id());
+            }
+        }
+        TargetImpact impact = oldCommitPresent ? analyzer.analyzeRange(oldCommit, commit, submissions) : null;
+        return new MainlineUpdate(
+                oldCommit,
+                commit,
+                rewritten,
+                impact == null ? List.of(ChangeSpec.ALL_TARGETS) : impact.targets(),
+                impact == null || impact.extendsGraph(),
+                findLandedChanges(oldCommitPresent ? oldCommit + ".." + commit : commit, changes),
+                unmergeableChanges);
+    }
+
+    /** Returns the commits in {@code range} that name one of {@code changes} in their trailer and hold its diff. */
+    private List<LandingIntent.Member> findLandedChanges(String range, List<BuildRequest.TreeChange> changes)
+            throws GitException {
+        Map<String, BuildRequest.TreeChange> changesByTrailer = new HashMap<>();
+        changes.forEach(change -> changesByTrailer.put(SquashedMessage.CHANGE_ID_PREFIX + change.id(), change));
+        List<String> fields = mirror.getGit()
+                .runCommand(
+                        "log",
+                        "-z",
+                        "--reverse",
+                        "--max-count=" + MAX_INSPECTED_COMMITS,
+                        "--grep=^" + SquashedMessage.CHANGE_ID_PREFIX,
+                        "--format=%H%x00%B",
+                        range)
+                .splitFields();
+        List<LandingIntent.Member> landedChanges = new ArrayList<>();
+        for (int index = 0; index < fields.size(); index += 2) {
+            String lastLine = fields.get(index + 1).lines().reduce("", (first, second) -> second);
+            BuildRequest.TreeChange change = changesByTrailer.get(lastLine);
+            if (change != null && findFailure(fields.get(index), change) == FailureReason.EMPTY_DIFF) {
+                changesByTrailer.remove(lastLine);
+                landedChanges.add(new LandingIntent.Member(change.id(), fields.get(index)));
+            }
+        }
+        return landedChanges;
+    }
+
+    private @Nullable FailureReason findFailure(String commit, BuildRequest.TreeChange change) throws GitException {
+        ApplyResult.Failure failure =
+                applier.applyChanges(commit, List.of(change), 0).failure();
+        return failure == null ? null : failure.reason();
+    }
+
+    /** An ancestor of the fetched tip needs no fetch, so this fails only after a rewrite. */
+    private boolean tryFetchCommit(String commit) throws GitException {
+        if (mirror.containsCommits(List.of(commit))) {
+            return true;
+        }
+        try {
+            mirror.fetchCommits(List.of(commit));
+            return true;
+        } catch (GitException e) {
+            return false;
+        }
+    }
+}
