@@ -17,4 +17,5 @@ planted bugs are the evidence that it can.
 - A missing lease margin was the rarest of those caught (seed 191). It needs a slow worker clock and a fast leader clock, so
   clock rates are drawn from the extremes.
 - Counting the lease from the receipt of a grant survived 2,000 seeds. It needs a grant that is later than the margin, followed
-  by silence, which independent faults almost never produce. I added the fault `PAUSE_THEN_PARTITION` for it.
+  by silence, which independent faults almost never produce. I added the fault `PAUSE_THEN_PARTITION` for it, which caught it at seed 1,128.
+  With that fault, 10,000 seeds passed again.

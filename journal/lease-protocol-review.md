@@ -18,6 +18,8 @@ open, so staggered restarts can give one change eight losses "on distinct worker
 workers down one by one has the same effect. Logging each build's start would add an entry per build. Excusing every build
 funded after the last renewal would also excuse one that kills its worker at once. Chosen: the leader writes its last renewal
 time plus 1 s into `CloseSession`, and builds funded later do not count. Builds aborted by a shutdown do not count either.
+A scenario test reproduces the false rejection with this rule removed. Another showed that a shutdown's `CloseSession` overtook
+2 of 10 reports, whose builds then counted, so that message now states the shutdown itself.
 Funding on a dead session still costs up to the 10 s suspicion timeout.
 
 ## A late `OpenSession`

@@ -72,7 +72,7 @@ public final class Worker {
     }
 
     private void sendHeartbeat() {
-        unclosedSessions.forEach(id -> connection.sendMessage(new WorkerMessage.CloseSession(id)));
+        unclosedSessions.forEach(id -> connection.sendMessage(new WorkerMessage.CloseSession(id, shuttingDown)));
         if (session != null) {
             session.sendHeartbeat(name, slotCount);
         }

@@ -98,7 +98,7 @@ class WorkerTest {
         fixture.loop.advanceTime(20_000);
 
         assertThat(getReportedResults()).containsExactly(BuildResult.LOST);
-        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION, false));
         assertThat(fixture.getMessages(WorkerMessage.Heartbeat.class))
                 .last()
                 .matches(
@@ -128,7 +128,7 @@ class WorkerTest {
                 .extracting(record -> record.get("result").asText())
                 .containsExactly("lost");
         assertThat(getReportedResults()).noneMatch(BuildResult::isConclusive);
-        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION, false));
     }
 
     @Test
@@ -138,7 +138,7 @@ class WorkerTest {
         deliverStart(1);
 
         assertThat(readActivity("build_started")).isEmpty();
-        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION));
+        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION, false));
     }
 
     @Test

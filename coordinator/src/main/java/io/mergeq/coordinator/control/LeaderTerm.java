@@ -71,7 +71,9 @@ final class LeaderTerm implements LeaderService {
 
     /** Adds to a forwarded command what only the leader knows. */
     private Command addLeaderState(Command command) {
-        return command instanceof Command.CloseSession close ? leases.createCloseCommand(close.session()) : command;
+        return command instanceof Command.CloseSession close && close.silentSinceMs() == null
+                ? leases.createCloseCommand(close.session())
+                : command;
     }
 
     private RenewalResult grantLeases(List<SessionId> sessions) {

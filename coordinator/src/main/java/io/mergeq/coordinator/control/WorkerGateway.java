@@ -57,9 +57,9 @@ public final class WorkerGateway {
             if (dispatcher.getLedger().findChargedBuild(report.build()) != null) {
                 executeCommand(new Command.FinishBuild(report.build(), session, report.report()), () -> {});
             }
-        } else if (message instanceof WorkerMessage.CloseSession) {
+        } else if (message instanceof WorkerMessage.CloseSession close) {
             executeCommand(
-                    new Command.CloseSession(session),
+                    new Command.CloseSession(session, close.shutdown() ? Long.valueOf(0) : null),
                     () -> stream.sendMessage(new CoordinatorMessage.SessionEnded(session)));
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.BuildResult;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
@@ -118,6 +119,11 @@ class FaultScenarioTest {
                 .filteredOn(build -> build.head().equals(LONG_CHANGE))
                 .hasSizeGreaterThanOrEqualTo(8);
         assertThat(observed.verdicts.get(LONG_CHANGE)).isInstanceOf(Verdict.Landed.class);
+        var change = cluster.getLeader().store.getHistory().findChange(LONG_CHANGE);
+        assertThat(change.outcome().builds())
+                .filteredOn(build -> build.result() == BuildResult.LOST)
+                .isNotEmpty()
+                .noneMatch(build -> build.completion().attributable());
     }
 
     private Optional<WorkerHost> findLongBuildWorker() {

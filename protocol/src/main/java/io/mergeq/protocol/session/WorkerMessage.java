@@ -32,6 +32,10 @@ public sealed interface WorkerMessage {
     /** States that a build has stopped or will never start. It is resent until a grant omits the build. */
     record ReportBuild(SessionId session, BuildId build, BuildReport report) implements WorkerMessage {}
 
-    /** States that every build of the session has stopped and that none will start. */
-    record CloseSession(SessionId session) implements WorkerMessage {}
+    /**
+     * States that every build of the session has stopped and that none will start.
+     *
+     * @param shutdown whether the worker was asked to stop, in which case no lost build counts against its change
+     */
+    record CloseSession(SessionId session, boolean shutdown) implements WorkerMessage {}
 }

@@ -23,8 +23,8 @@ public final class WorkerMessageCodec {
             builder.getReportBuildBuilder()
                     .setBuildId(report.build().value())
                     .setReport(BuildCodec.encodeReport(report.report()));
-        } else if (message instanceof WorkerMessage.CloseSession) {
-            builder.setCloseSession(SessionProto.WorkerMessage.CloseSession.getDefaultInstance());
+        } else if (message instanceof WorkerMessage.CloseSession close) {
+            builder.getCloseSessionBuilder().setShutdown(close.shutdown());
         }
         return builder.build();
     }
@@ -48,7 +48,9 @@ public final class WorkerMessageCodec {
                         session,
                         new BuildId(message.getReportBuild().getBuildId()),
                         BuildCodec.decodeReport(message.getReportBuild().getReport()));
-            case CLOSE_SESSION -> new WorkerMessage.CloseSession(session);
+            case CLOSE_SESSION ->
+                new WorkerMessage.CloseSession(
+                        session, message.getCloseSession().getShutdown());
             case TYPE_NOT_SET ->
                 throw new IllegalArgumentException("message of session " + session + " has no known type");
         };
