@@ -32,3 +32,8 @@ Not measured: a cold page cache, and changes with many builds or long paths, who
 ## A mistake
 The first version deleted the working database at start before taking any lock, so a second process on the same directory
 would have destroyed the first one's files. RocksDB's own lock comes too late. The store now locks its directory first.
+
+## Summaries in the index rows
+A page of 100 final changes took 100 point reads of whole records, whose size grows with targets and builds; one measurement
+through the API gave 28 ms. The rows of the state and author indexes now hold what a list shows, so a page is one range scan.
+With 10 million changes the snapshot grew from 2.3 to 2.7 GB. I did not time the two versions side by side.

@@ -32,13 +32,44 @@ These come from reasoning about the library's source, not from measurements.
 | A log reset leaves a placeholder entry of term 0 on disk | `RaftLogStorage.reset` truncates instead |
 | Damaged snapshot metadata throws an unchecked exception; I had expected `init` to return false | Found by `DamagedStorageTest`; now a clear error |
 
-Deleting damaged storage automatically was rejected: a cause that all nodes share, such as an unsupported format, would delete
-every copy.
+Damaged storage is now quarantined; see [storage-recovery.md](storage-recovery.md).
 
 ## Evidence and gaps
 A one-off in-process run did 100 random rounds with 400 proposals in flight: stop one node or all, erase one disk in about
 half of the rounds, restart, compare. No acknowledged value was lost or reordered.
 
-The gate is not model-checked or tested under power loss. A round is not atomic: an entry could move from a peer not yet
-polled to one already polled while the first loses its disk. Nothing fences an old process that has the same id. Damage that
-appears in the log while a node runs is not tested.
+## What a review and the model found
+`models/restart_gate.pml` checks one leader per term and leader completeness. Each fault below is a flag in the model, and
+Spin finds its counterexample. I found the first three by reading; the model found the fourth.
+
+| Fault | Interleaving | Fix |
+| --- | --- | --- |
+| No fencing | An old process and its replacement each form a majority with a different peer | Incarnations, below |
+| A round is not atomic (5 members) | B votes for C and loses its disk. B polls E, E votes for C, C leads and loses its disk, B polls C. B's bound misses the term, and it votes again | Only stable rounds count: every answer is from a process known when the round began. With 3 members and 2 restarts the model finds no fault without this |
+| Passing before syncing | A follower applies committed entries before it syncs them. It reports ready, the operator erases the next disk, and the follower crashes | Sync the log before passing |
+| The term bound ignored the node's own term | With the previous fault: the node restarts in a term whose vote it has lost, after that term's leader lost its disk | The stored term is part of the bound |
+
+Keeping the lowest log bound, and the term bound of the first round, held in every complete search.
+
+| Complete searches without error | States |
+| --- | --- |
+| 3 members: 2 terms and 2 restarts; 3 terms and 1 restart; 1 term and 4 restarts | 10.0, 8.2 and 5.1 million |
+| With a replaced process that keeps running: 2 terms and 1 restart; 1 term and 2 restarts | 3.0 and 1.4 million |
+| 5 members, elections only: 1 term and 2 restarts | 4.6 million |
+
+I stopped two searches without an error: 2 terms and 3 restarts at 38 million states, and a replaced process with 2 terms and
+2 restarts at 29 million. My first model gave every process a full incarnation table, and completed no search in 100 s.
+Two counterexamples were the model's own: a restart before initialization, and a table that rose during a round without ending
+it. Liveness, snapshots and logs with several entries in a term are not modelled.
+
+## Fencing
+| Option | Why not |
+| --- | --- |
+| A generation number in the configuration | Unsafe whenever the operator forgets to raise it |
+| A generation for each disk | Refuses an older copy of the disk, and misses a cloned machine |
+| An incarnation for each process, in memory only | If all peers restart while the old process is paused, its number wins again |
+
+So every process claims an incarnation, and the peers store it. Polling all peers, which the gate does anyway, is the fence.
+Responses are checked as well as requests, because a peer may still have the old address. Requests are checked again before the
+reply, because the fence can arrive while an append is being synced. A claim waits while a peer is in contact with the id's
+current process; otherwise a replaced machine that boots again would displace its replacement.

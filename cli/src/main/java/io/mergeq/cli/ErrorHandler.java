@@ -3,6 +3,7 @@ package io.mergeq.cli;
 import io.mergeq.api.ApiException;
 import io.mergeq.cli.client.TerminalText;
 import io.mergeq.config.ConfigException;
+import io.mergeq.coordinator.storage.StorageException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -49,6 +50,9 @@ final class ErrorHandler implements CommandLine.IParameterExceptionHandler, Comm
         }
         if (exception instanceof ConfigException) {
             return new CommandException(ExitStatus.USAGE_ERROR, exception.getMessage());
+        }
+        if (exception instanceof StorageException) {
+            return new CommandException(ExitStatus.UNAVAILABLE, exception.getMessage());
         }
         if (exception instanceof UncheckedIOException unchecked) {
             return classifyException(Objects.requireNonNull(unchecked.getCause()));

@@ -34,6 +34,9 @@ final class RaftSettings {
             "1",
             "jraft.timer.global_snapshot_timer_workers",
             "1",
+            // SOFAJRaft grows the buffer of a snapshot chunk in steps of this size, and copies it at each step.
+            "jraft.byte_buf.size",
+            Integer.toString(SNAPSHOT_CHUNK_BYTES),
             RocksDBLogStorage.PART_ROCKSDB_OPTIONS_KEY,
             "true",
             // Silences the warning on SOFAJRaft's generated classes, which parse only authenticated peers' messages.

@@ -1,0 +1,275 @@
+/*
+ * Raft with the restart gate and incarnation fencing (RestartGate, PeerPoller, IncarnationTable).
+ *
+ * Checked: a term has at most one leader, and no leader lacks an entry that is committed in an earlier term.
+ * Assumed: at any time, a minority of the members have lost synced data and not yet passed the gate.
+ *
+ * Each leader appends one entry, so a log is a set of terms, and comparing two sets as numbers compares their positions.
+ * No call has to happen, which covers lost messages and every partition. A response is counted in a later step than its
+ * request, so it may come from a process that has since ended. The process REPLACED is an earlier incarnation of member 0
+ * that keeps running; any call to member 0 may reach either process. Pre-votes and the rule that a lagging node abstains
+ * only remove behaviours, and are left out. Incarnations are explicit only for member 0; for the others, restart_process
+ * applies their effect on polling rounds. Liveness is not checked.
+ */
+// check: pass -DMAX_TERM=2 -DMAX_RESTARTS=2
+// check: pass -DMAX_TERM=1 -DMAX_RESTARTS=3
+// check: pass -DREPLACEMENT=1 -DMAX_TERM=2 -DMAX_RESTARTS=1
+// check: pass -DREPLACEMENT=1 -DMAX_TERM=1 -DMAX_RESTARTS=2
+// check: pass -DMEMBERS=5 -DMAX_TERM=1 -DREPLICATION=0
+// check: fail -DBUG_NO_GATE
+// check: fail -DBUG_NO_FENCING -DREPLACEMENT=1 -DMAX_RESTARTS=1
+// check: fail -DBUG_UNSTABLE_ROUND -DMEMBERS=5 -DMAX_TERM=1 -DREPLICATION=0
+// check: fail -DBUG_PASS_BEFORE_SYNC -DBUG_IGNORE_STORED_TERM -DMAX_TERM=1 -DMAX_RESTARTS=3
+
+#ifndef MEMBERS
+#define MEMBERS 3
+#endif
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS 2
+#endif
+#ifndef REPLICATION
+#define REPLICATION 1 /* 0 checks elections only */
+#endif
+#ifndef REPLACEMENT
+#define REPLACEMENT 0 /* 1 lets the first restart leave the old process running */
+#endif
+
+#define REPLACED MEMBERS
+#define PROCESSES (MEMBERS + REPLACEMENT)
+#define BIT(n) (1 << (n))
+#define ALL_MEMBERS (BIT(MEMBERS) - 1)
+#define MEMBER(p) ((p) % MEMBERS)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define COUNT(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
+#define IS_MAJORITY(s) (COUNT(s) > MEMBERS / 2)
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+#define ABSENT 0
+#define UNBOUNDED 1
+#define BOUNDED 2
+#define PASSED 3
+
+typedef Process {
+  byte term, role;
+  byte vote;      /* the set that holds the member voted for in `term` */
+  byte responses; /* the members that granted a vote, or acknowledged the leader's entry */
+  byte log, synced_log;
+  byte gate, bound_term, bound_log;
+  byte polled, round_term, round_log;
+  byte incarnation;       /* of a process of member 0; 0 until it has claimed one */
+  byte known_incarnation  /* the latest of member 0 that this process knows */
+};
+
+Process node[PROCESSES];
+byte restart_count;
+byte lossy_members; /* lost synced data, and have not passed the gate since */
+byte elected_terms, committed_entries;
+byte omitted_entries; /* absent from the log of a leader of a later term */
+hidden byte member, granted;
+
+#define SELF node[_pid]
+#define IS_ACTIVE(p) (node[p].gate >= BOUNDED)
+#ifdef BUG_NO_FENCING
+#define ACCEPTS(p, q) true
+#else
+#define ACCEPTS(p, q) (!REPLACEMENT || MEMBER(q) != 0 || node[q].incarnation >= MAX(1, node[p].known_incarnation))
+#endif
+#define IS_PEER(q) (MEMBER(q) != MEMBER(_pid) && node[q].gate != ABSENT)
+#define CAN_CALL(q) (IS_PEER(q) && IS_ACTIVE(q) && ACCEPTS(q, _pid))
+
+inline raise_term(p, new_term) {
+  if
+  :: new_term > node[p].term -> node[p].term = new_term; node[p].role = FOLLOWER; node[p].vote = 0; node[p].responses = 0
+  :: else
+  fi
+}
+
+/* A refusal carries the higher of the callee's term and its bound's term. */
+inline receive_response(q) {
+  if
+  :: ACCEPTS(_pid, q) && granted -> SELF.responses = SELF.responses | BIT(MEMBER(q))
+  :: ACCEPTS(_pid, q) && !granted -> raise_term(_pid, node[q].term); raise_term(_pid, node[q].bound_term)
+  :: else
+  fi
+}
+
+inline request_vote(q) {
+  granted = false;
+  if
+  :: SELF.term > node[q].bound_term && SELF.log >= node[q].bound_log ->
+    raise_term(q, SELF.term);
+    /* SOFAJRaft repeats a vote for the same member without comparing logs. */
+    granted = node[q].term == SELF.term &&
+      (node[q].vote == BIT(MEMBER(_pid)) || (node[q].vote == 0 && SELF.log >= node[q].log));
+    node[q].vote = (granted -> BIT(MEMBER(_pid)) : node[q].vote)
+  :: else
+  fi;
+  receive_response(q)
+}
+
+/* The callee acknowledges only what it has synced. */
+inline append_entries(q) {
+  granted = false;
+  if
+  :: SELF.term >= node[q].bound_term && SELF.term >= node[q].term ->
+    raise_term(q, SELF.term);
+    node[q].role = FOLLOWER; node[q].responses = 0;
+    node[q].log = SELF.log;
+    granted = node[q].synced_log == SELF.log
+  :: else
+  fi;
+  receive_response(q)
+}
+
+inline clear_round(p) {
+  node[p].polled = 0; node[p].round_term = 0; node[p].round_log = 0
+}
+
+/* Incarnations are in units of 4. The low bits decide ties, here in favour of the earlier process. */
+inline claim_incarnation() {
+  for (member : 1 .. MEMBERS - 1) {
+    SELF.known_incarnation = MAX(SELF.known_incarnation, node[member].known_incarnation)
+  }
+  SELF.incarnation = (SELF.known_incarnation / 4 + 1) * 4 + MAX_RESTARTS - restart_count;
+  SELF.known_incarnation = SELF.incarnation
+}
+
+inline complete_round() {
+#ifndef BUG_IGNORE_STORED_TERM
+  SELF.round_term = MAX(SELF.round_term, SELF.term);
+#endif
+#ifndef BUG_NO_GATE
+  SELF.bound_term = (SELF.gate == UNBOUNDED -> SELF.round_term : SELF.bound_term);
+  SELF.bound_log = (SELF.gate == UNBOUNDED || SELF.round_log < SELF.bound_log -> SELF.round_log : SELF.bound_log);
+#endif
+  SELF.gate = BOUNDED;
+  clear_round(_pid)
+}
+
+inline poll_peer(q) {
+  if
+  :: node[q].known_incarnation < SELF.known_incarnation -> node[q].known_incarnation = SELF.known_incarnation; clear_round(q)
+  :: else
+  fi;
+  if
+  :: node[q].known_incarnation == SELF.known_incarnation && ACCEPTS(_pid, q) ->
+    SELF.round_term = (SELF.gate == UNBOUNDED -> MAX(SELF.round_term, node[q].term) : 0);
+    SELF.round_log = MAX(SELF.round_log, node[q].log);
+    SELF.polled = SELF.polled | BIT(MEMBER(q));
+    if
+    :: (SELF.polled | BIT(MEMBER(_pid))) == ALL_MEMBERS -> complete_round()
+    :: else
+    fi
+  :: else -> SELF.known_incarnation = node[q].known_incarnation; clear_round(_pid)
+  fi
+}
+
+inline pass_gate() {
+#ifndef BUG_PASS_BEFORE_SYNC
+  SELF.synced_log = SELF.log;
+#endif
+  SELF.gate = PASSED; SELF.bound_log = 0;
+  lossy_members = lossy_members & ~BIT(_pid);
+  clear_round(_pid)
+}
+
+inline restart_process() {
+#if REPLACEMENT
+  if
+  :: restart_count == 0 ->
+    node[REPLACED].term = SELF.term; node[REPLACED].role = SELF.role; node[REPLACED].vote = SELF.vote;
+    node[REPLACED].responses = SELF.responses; node[REPLACED].log = SELF.log; node[REPLACED].synced_log = SELF.synced_log;
+    node[REPLACED].gate = PASSED; node[REPLACED].incarnation = 1; node[REPLACED].known_incarnation = 1
+  :: else
+  fi;
+#endif
+  restart_count++;
+  SELF.role = FOLLOWER; SELF.responses = 0; SELF.log = SELF.synced_log;
+  SELF.gate = UNBOUNDED; SELF.bound_term = 0; SELF.bound_log = 0;
+  SELF.incarnation = 0;
+#ifndef BUG_UNSTABLE_ROUND
+  /* A round that has begun and still lacks this member's answer will be unstable. */
+  for (member : 0 .. MEMBERS - 1) {
+    if
+    :: !(node[member].polled & BIT(_pid)) -> clear_round(member)
+    :: else
+    fi
+  }
+#endif
+  clear_round(_pid)
+}
+
+/* Restarts with the disk as it was in `old_term`, before any vote in it. Term 0 is an empty disk. */
+inline roll_back_disk(old_term) {
+  restart_process();
+  lossy_members = lossy_members | BIT(_pid);
+  SELF.term = old_term; SELF.vote = 0;
+  SELF.log = SELF.log & (BIT(old_term) - 1); SELF.synced_log = SELF.log;
+  SELF.known_incarnation = 0
+}
+
+/* Members are symmetric, so the Nth restart is of one of the first N. */
+#define CAN_RESTART (SELF.gate != ABSENT && restart_count < MAX_RESTARTS && _pid <= restart_count && _pid < MEMBERS)
+#define CAN_LOSE_DATA (CAN_RESTART && !IS_MAJORITY(lossy_members | BIT(_pid)))
+#define FOLLOWS(m, q) ((m) < MEMBERS && node[(m) % MEMBERS].term <= node[q].term && \
+  node[(m) % MEMBERS].bound_term <= node[q].term && IS_ACTIVE((m) % MEMBERS) && ACCEPTS((m) % MEMBERS, q) -> BIT(m) : 0)
+/* The leader q has committed in its term and a majority confirms it; this process has its log and reaches the bound. */
+#define CAN_READ(q) (SELF.gate == BOUNDED && SELF.log >= SELF.bound_log && node[q].role == LEADER && \
+  ACCEPTS(q, _pid) && ACCEPTS(_pid, q) && SELF.log == node[q].log && (committed_entries & BIT(node[q].term)) && \
+  IS_MAJORITY(FOLLOWS(0, q) | FOLLOWS(1, q) | FOLLOWS(2, q) | FOLLOWS(3, q) | FOLLOWS(4, q) | BIT(MEMBER(q))))
+#define IS_POLLING ((SELF.gate == UNBOUNDED && ACCEPTS(_pid, _pid)) || SELF.bound_log > 0)
+#define CALLS_TO(q) \
+  :: d_step { SELF.role == CANDIDATE && SELF.term > SELF.bound_term && CAN_CALL(q) -> request_vote(q) } \
+  :: d_step { REPLICATION && SELF.role == LEADER && CAN_CALL(q) -> append_entries(q) } \
+  :: d_step { IS_POLLING && IS_PEER(q) && !(SELF.polled & BIT(MEMBER(q))) -> poll_peer(q) } \
+  :: d_step { CAN_READ(q) -> pass_gate() }
+
+active [PROCESSES] proctype coordinator() {
+end:
+  do
+  :: d_step { IS_ACTIVE(_pid) && MAX(SELF.term, SELF.bound_term) < MAX_TERM && SELF.log >= SELF.bound_log ->
+       SELF.term = MAX(SELF.term, SELF.bound_term) + 1; SELF.role = CANDIDATE; SELF.synced_log = SELF.log;
+       SELF.vote = BIT(MEMBER(_pid)); SELF.responses = SELF.vote }
+  :: d_step { SELF.role == CANDIDATE && IS_MAJORITY(SELF.responses) ->
+       assert(!(elected_terms & BIT(SELF.term)));
+       elected_terms = elected_terms | BIT(SELF.term);
+       omitted_entries = omitted_entries | ((BIT(SELF.term) - 2) & ~SELF.log);
+       assert(!(committed_entries & omitted_entries));
+       SELF.role = LEADER; SELF.responses = 0; SELF.log = SELF.log | REPLICATION * BIT(SELF.term) }
+  :: d_step { SELF.synced_log != SELF.log ->
+       SELF.synced_log = SELF.log;
+       SELF.responses = SELF.responses | (SELF.role == LEADER -> BIT(MEMBER(_pid)) : 0) }
+  :: d_step { SELF.role == LEADER && IS_MAJORITY(SELF.responses) ->
+       committed_entries = committed_entries | BIT(SELF.term);
+       assert(!(committed_entries & omitted_entries)) }
+  :: d_step { CAN_RESTART && !(REPLACEMENT && restart_count == 0) -> restart_process() }
+  :: d_step { CAN_LOSE_DATA -> roll_back_disk(0) }
+  :: d_step { CAN_LOSE_DATA && SELF.term > 0 -> roll_back_disk(SELF.term) }
+  :: d_step { SELF.gate == UNBOUNDED && !ACCEPTS(_pid, _pid) -> claim_incarnation() }
+  CALLS_TO(0)
+  CALLS_TO(1)
+  CALLS_TO(2)
+#if PROCESSES > 3
+  CALLS_TO(3)
+#endif
+#if PROCESSES > 4
+  CALLS_TO(4)
+#endif
+#if PROCESSES > 5
+  CALLS_TO(5)
+#endif
+  od
+}
+
+init {
+  d_step {
+    for (member : 0 .. MEMBERS - 1) { node[member].gate = PASSED; node[member].known_incarnation = REPLACEMENT }
+    node[0].incarnation = REPLACEMENT
+  }
+}
