@@ -54,7 +54,7 @@ Keeping the lowest log bound, and the term bound of the first round, held in eve
 | Complete searches without error | States |
 | --- | --- |
 | 3 members: 2 terms and 2 restarts; 3 terms and 1 restart; 1 term and 4 restarts | 10.0, 8.2 and 5.1 million |
-| With a replaced process that keeps running: 2 terms and 1 restart; 1 term and 2 restarts | 3.0 and 1.4 million |
+| With a replaced process that keeps running: 2 terms and 1 restart; 1 term and 3 restarts | 3.0 and 26.5 million |
 | 5 members, elections only: 1 term and 2 restarts | 4.6 million |
 
 I stopped two searches without an error: 2 terms and 3 restarts at 38 million states, and a replaced process with 2 terms and

@@ -26,4 +26,5 @@ and sizes, and reads the content in the background. RocksDB checks each block th
 meanwhile. After a fatal error the next start reads everything, which prevents a crash loop.
 
 The first transfer of that snapshot ran at 7 MB/s for each follower. A stack dump showed the library growing each 1 MiB chunk's
-buffer in steps of 1 KiB, which copies 512 MiB a chunk. With the step set to the chunk size, TRANSFER
+buffer in steps of 1 KiB, which copies 512 MiB a chunk. With the step set to the chunk size, two followers at once
+were ready 45 s after the start, about 60 MB/s each. Both figures are single runs at a load average above 60 on 32 cores.

@@ -1,5 +1,7 @@
 package io.mergeq.cli.cluster;
 
+import org.jspecify.annotations.Nullable;
+
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.CoordinatorConfig;
@@ -28,11 +30,12 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      * What a restore recovered.
      *
      * @param lostSinceMs requests and verdicts after this time are lost
+     * @param mainlineCommit the last commit of the mainline that the backup knows; null without a repository
      * @param archivedDirectories the previous state of the coordinators
      */
     record Report(
             String clusterId,
-            long lostSinceMs,
+            long lostSinceMs, @Nullable String mainlineCommit,
             List<String> pendingChanges,
             long finalChangeCount,
             int cancelledBuildCount,
@@ -57,8 +60,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             }
             return new Report(
                     first.clusterId(),
-                    queue.getMetadata().createdAtMs(),
-                    queue.getStore().getView().getPendingChanges().stream()
+                    queue.getMetadata().createdAtMs(), queue.getStore().getView().getMainline().getCommit(),
+                    queue.getStore().getView().getPendingAndHeldChanges().stream()
                             .map(change -> change.getId().value())
                             .toList(),
                     queue.getMetadata().finalChangeCount(),

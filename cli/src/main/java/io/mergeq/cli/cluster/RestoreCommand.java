@@ -1,5 +1,7 @@
 package io.mergeq.cli.cluster;
 
+import io.mergeq.git.SquashedMessage;
+
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import java.io.IOException;
@@ -47,7 +49,10 @@ public final class RestoreCommand implements Callable<Integer> {
         writer.printf(
                 "Lost: %d running builds, and every submission, cancellation, verdict and control after %s.%n",
                 report.cancelledBuildCount(), Instant.ofEpochMilli(report.lostSinceMs()));
-        report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
+        if (report.mainlineCommit() != null) {
+writer.printf("To list the changes that landed since: git log --grep='^%s' %s..HEAD%n", SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
+}
+report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
         writer.printf(
                 "Start every node from its updated directory. Builds resume %d s later.%n",
                 Duration.ofMillis(report.fundingDelayMs()).toSeconds());
