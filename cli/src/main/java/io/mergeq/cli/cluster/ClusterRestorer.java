@@ -1,7 +1,5 @@
 package io.mergeq.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
-
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.CoordinatorConfig;
@@ -18,6 +16,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new epoch of a stopped cluster from a backup. The epoch has a new cluster id, so the coordinators and workers of
@@ -35,7 +34,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      */
     record Report(
             String clusterId,
-            long lostSinceMs, @Nullable String mainlineCommit,
+            long lostSinceMs,
+            @Nullable String mainlineCommit,
             List<String> pendingChanges,
             long finalChangeCount,
             int cancelledBuildCount,
@@ -60,7 +60,8 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             }
             return new Report(
                     first.clusterId(),
-                    queue.getMetadata().createdAtMs(), queue.getStore().getView().getMainline().getCommit(),
+                    queue.getMetadata().createdAtMs(),
+                    queue.getStore().getView().getMainline().getCommit(),
                     queue.getStore().getView().getPendingAndHeldChanges().stream()
                             .map(change -> change.getId().value())
                             .toList(),

@@ -1,9 +1,8 @@
 package io.mergeq.cli.cluster;
 
-import io.mergeq.git.SquashedMessage;
-
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.git.SquashedMessage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -50,9 +49,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 "Lost: %d running builds, and every submission, cancellation, verdict and control after %s.%n",
                 report.cancelledBuildCount(), Instant.ofEpochMilli(report.lostSinceMs()));
         if (report.mainlineCommit() != null) {
-writer.printf("To list the changes that landed since: git log --grep='^%s' %s..HEAD%n", SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
-}
-report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
+            writer.printf(
+                    "To list the changes that landed since: git log --grep='^%s' %s..HEAD%n",
+                    SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
+        }
+        report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
         writer.printf(
                 "Start every node from its updated directory. Builds resume %d s later.%n",
                 Duration.ofMillis(report.fundingDelayMs()).toSeconds());
