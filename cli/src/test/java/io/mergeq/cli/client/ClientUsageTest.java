@@ -12,6 +12,10 @@ class ClientUsageTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             submit | --targets
+            submit --ref a --targets b | --targets describes a simulated change
+            submit --ref a --duration 1 | --duration-s describes a simulated change
+            submit --ref a:refs/heads/main | ref must be a valid git branch name
+            submit --ref feature/* | ref must be a valid git branch name
             submit --targets a,,b | --targets must not contain a blank target
             submit --targets a --duration -1 | --duration-s must be between
             submit --targets a --failure-probability 2 | --failure-probability must be between 0 and 1
