@@ -1,23 +1,25 @@
 package io.mergeq.cli.cluster;
 
-import java.util.Optional;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.mergeq.cli.testing.CommandResult;
-import io.mergeq.cli.ExitStatus;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.mergeq.git.testing.TestRemote;
-import io.mergeq.config.CoordinatorConfig;
-import java.nio.file.Path;
-import io.mergeq.cli.testing.InProcessCommands;
-import java.time.Duration;
-import io.mergeq.config.RepositoryConfig;
-import org.junit.jupiter.api.Test;
-import io.mergeq.config.BuildConfig;
-import io.mergeq.config.WorkerConfig;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.testing.CommandResult;
+import io.mergeq.cli.testing.InProcessCommands;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.WorkerConfig;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class RepositoryOptionsTest {
     @TempDir
     Path directory;
@@ -28,30 +30,49 @@ class RepositoryOptionsTest {
         Path relativePath = Path.of("").toAbsolutePath().relativize(Path.of(url));
         String command = "echo \"a: b\" # 'c'\nmake";
 
-        runInit("--repository=" + relativePath, "--build-command", command, "--build-timeout=5m", "--target-command=true").assertSuccess();
+        runInit(
+                        "--repository=" + relativePath,
+                        "--build-command",
+                        command,
+                        "--build-timeout=5m",
+                        "--target-command=true")
+                .assertSuccess();
 
-        assertThat(WorkerConfig.load(directory.resolve("worker/worker.yaml"), Optional.of("worker")).build()).contains(new BuildConfig(url, command, Duration.ofMinutes(5)));
-        assertThat(CoordinatorConfig.load(directory.resolve("coordinator-1/coordinator.yaml")).repository()).contains(new RepositoryConfig(url, Optional.of("true"), Duration.ofMinutes(1)));
+        assertThat(WorkerConfig.load(directory.resolve("worker/worker.yaml"), Optional.of("worker"))
+                        .build())
+                .contains(new BuildConfig(url, command, Duration.ofMinutes(5)));
+        assertThat(CoordinatorConfig.load(directory.resolve("coordinator-1/coordinator.yaml"))
+                        .repository())
+                .contains(new RepositoryConfig(url, Optional.of("true"), Duration.ofMinutes(1)));
     }
 
     @ParameterizedTest
-    @CsvSource({"missing, cannot be read", "empty.git, has no commit on its default branch", "clone, has a working tree"})
+    @CsvSource({"missing, cannot be read", "empty.git, has no commit on its default branch", "clone, has a working tree"
+    })
     void refusesUnusableRepositoryBeforeCreatingCluster(String name, String expectedError) throws IOException {
         new TestRemote(directory).getRemoteGit().runCommand("init", "--bare", "../empty.git");
 
         CommandResult result = runInit("--repository=" + directory.resolve(name), "--build-command=true");
 
-        assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError()).contains(expectedError);
+        assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains(expectedError);
         assertThat(new ClusterDirectory(directory).containsCluster()).isFalse();
     }
 
     @ParameterizedTest
-    @CsvSource({"--repository=., requires --build-command", "--build-command=true, require --repository", "--build-command=, must not be blank"})
+    @CsvSource({
+        "--repository=., requires --build-command",
+        "--build-command=true, require --repository",
+        "--build-command=, must not be blank"
+    })
     void refusesIncompleteOptions(String option, String expectedError) {
-        assertThat(runInit(option).assertExitStatus(ExitStatus.USAGE_ERROR).standardError()).contains(expectedError);
+        assertThat(runInit(option).assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains(expectedError);
     }
 
     private CommandResult runInit(String... options) {
-        return InProcessCommands.runCommand(Stream.concat(Stream.of("cluster", "init", "--data-dir=" + directory, "127.0.0.1"), Stream.of(options)).toArray());
+        return InProcessCommands.runCommand(
+                Stream.concat(Stream.of("cluster", "init", "--data-dir=" + directory, "127.0.0.1"), Stream.of(options))
+                        .toArray());
     }
 }

@@ -39,9 +39,11 @@ class SubmissionRoutesTest {
     @Test
     void refusesBranchWithoutRepositoryOrWithInvalidName() {
         String path = "/v1/branch-submissions";
-        assertThat(server.sendPost(path, "{'id':'a','ref':'b'}").body()).contains("requires a cluster with a repository");
+        assertThat(server.sendPost(path, "{'id':'a','ref':'b'}").body())
+                .contains("requires a cluster with a repository");
         assertThat(server.sendPost(path, "{'id':'a','ref':'b c'}").body()).contains("valid git branch name");
-        assertThat(server.sendPost(path, "{'id':'a','ref':'b','targets':['x']}").body()).contains("\"field\":\"targets\"");
+        assertThat(server.sendPost(path, "{'id':'a','ref':'b','targets':['x']}").body())
+                .contains("\"field\":\"targets\"");
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class CommandGraphSource implements GraphSource {
     private static final int MAX_CACHED_GRAPHS = 4;
+    private static final int MAX_OUTPUT_BYTES = 32 << 20;
     private static final int MAX_ERROR_BYTES = 1_000;
 
     private final Git git;
@@ -118,7 +119,7 @@ final class CommandGraphSource implements GraphSource {
             throw new IOException(
                     "the target command exited with status " + process.exitValue() + ": " + readErrorTail());
         }
-        GraphParser.checkSize(getName(), Files.size(outputFile));
+        GraphParser.checkSize(getName(), Files.size(outputFile), MAX_OUTPUT_BYTES);
         return new String(Files.readAllBytes(outputFile), StandardCharsets.UTF_8);
     }
 

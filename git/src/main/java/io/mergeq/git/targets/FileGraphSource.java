@@ -8,6 +8,7 @@ import io.mergeq.git.GitException;
 /** Reads the graph from the repository's targets file, without a checkout. */
 final class FileGraphSource implements GraphSource {
     private static final int MAX_CACHED_GRAPHS = 4;
+    private static final int MAX_FILE_BYTES = 4 << 20;
 
     private final Git git;
     private final Cache<String, TargetGraph> graphsByBlob =
@@ -21,14 +22,17 @@ final class FileGraphSource implements GraphSource {
     public TargetGraph loadGraph(String commit) throws GitException {
         String blob = git.runCommand("ls-tree", "--object-only", commit, "--", getName())
                 .getFirstLine();
-        if (blob.isEmpty()) {
-            return TargetGraph.EMPTY;
-        }
+        return blob.isEmpty() ? TargetGraph.EMPTY : loadBlob(blob);
+    }
+
+    /** Parses one file at a time, which bounds memory and lets concurrent submissions share the result. */
+    private synchronized TargetGraph loadBlob(String blob) throws GitException {
         TargetGraph graph = graphsByBlob.getIfPresent(blob);
         if (graph == null) {
             GraphParser.checkSize(
                     getName(),
-                    Long.parseLong(git.runCommand("cat-file", "-s", blob).getFirstLine()));
+                    Long.parseLong(git.runCommand("cat-file", "-s", blob).getFirstLine()),
+                    MAX_FILE_BYTES);
             graph = GraphParser.parseGraph(
                     getName(), git.runCommand("cat-file", "blob", blob).output());
             graphsByBlob.put(blob, graph);

@@ -11,16 +11,17 @@ import java.util.stream.Stream;
 
 /** Parses the targets file and the output of the target command, which have one format. */
 final class GraphParser {
-    static final int MAX_BYTES = 32 << 20;
-
+    private static final int MAX_INPUT_COUNT = 2_000_000;
+    private static final int MAX_PATH_LENGTH = 4_096;
     private static final String FORMAT = "mergeq-targets/1";
     private static final int MAX_NAME_LENGTH = 1_000;
 
     private GraphParser() {}
 
-    static void checkSize(String sourceName, long byteCount) {
-        if (byteCount > MAX_BYTES) {
-            throw new ConfigException(sourceName + ": must have at most " + MAX_BYTES + " bytes, but has " + byteCount);
+    static void checkSize(String sourceName, long byteCount, int maxByteCount) {
+        if (byteCount > maxByteCount) {
+            throw new ConfigException(
+                    sourceName + ": must have at most " + maxByteCount + " bytes, but has " + byteCount);
         }
     }
 
@@ -29,6 +30,10 @@ final class GraphParser {
         return YamlSection.readText(sourceName, text, FORMAT, root -> {
             Map<String, YamlSection> sectionsByName = new HashMap<>();
             List<Target> targets = root.requireSections("targets", section -> readTarget(section, sectionsByName));
+            if (targets.stream().mapToLong(Target::countInputs).sum() > MAX_INPUT_COUNT) {
+                throw root.createFieldError(
+                        "targets", "must have at most " + MAX_INPUT_COUNT + " paths and dependencies");
+            }
             for (Target target : targets) {
                 for (String dependency : target.dependencies()) {
                     if (!sectionsByName.containsKey(dependency)) {
@@ -64,6 +69,9 @@ final class GraphParser {
     }
 
     private static String parsePath(String text) {
+        if (text.length() > MAX_PATH_LENGTH) {
+            throw new IllegalArgumentException("must have at most " + MAX_PATH_LENGTH + " characters");
+        }
         List<String> segments = Stream.of(text.split("/", -1))
                 .filter(segment -> !segment.isEmpty() && !segment.equals("."))
                 .toList();
@@ -71,6 +79,7 @@ final class GraphParser {
             throw new IllegalArgumentException(
                     "must be a file or directory of the repository, without '*' or '..', but was '" + text + "'");
         }
-        return String.join("/", segments);
+        // The cached graphs repeat nearly all of one another's paths.
+        return String.join("/", segments).intern();
     }
 }

@@ -78,6 +78,14 @@ class TargetAnalyzerTest {
     }
 
     @Test
+    void oversizedFileAffectsAllTargets() throws IOException {
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        String entry = formatEntry("100644", GRAPH + "\n".repeat(4 << 20), TargetAnalyzer.TARGETS_FILE);
+
+        assertThat(analyzeEntries(analyzer, entry).reason()).contains("must have at most 4194304 bytes");
+    }
+
+    @Test
     void runsCommandOncePerTreeInCleanCheckout() throws IOException {
         Path log = directory.resolve("runs");
         TargetAnalyzer analyzer = createAnalyzer(
