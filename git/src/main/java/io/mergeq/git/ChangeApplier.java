@@ -36,6 +36,15 @@ public final class ChangeApplier {
         mirror.fetchCommits(
                 Stream.concat(Stream.of(mainlineCommit), gitChanges.stream().map(GitChange::commit))
                         .toList());
+        return applyFetchedChanges(mainlineCommit, changes, commitTimeS);
+    }
+
+    /** Like {@link #applyChanges}, for commits that are in the mirror. Checking that would walk a whole tree. */
+    public ApplyResult applyFetchedChanges(
+            String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
+        List<GitChange> gitChanges = changes.stream()
+                .map(change -> GitChange.fromPayload(change.payload()))
+                .toList();
         String tip = mainlineCommit;
         String tree = git.runCommand("rev-parse", "--verify", tip + "^{tree}").getFirstLine();
         List<String> commits = new ArrayList<>();

@@ -45,7 +45,7 @@ final class BranchAnalyzer {
                 .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
                 .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
         changes.add(createTreeChange(id, stack.change()));
-        ApplyResult result = applier.applyChanges(branch.mainlineCommit(), changes, 0);
+        ApplyResult result = applier.applyFetchedChanges(branch.mainlineCommit(), changes, 0);
         ApplyResult.Failure failure = result.failure();
         if (failure != null && failure.change().equals(id)) {
             return AnalyzedBranch.forFailure(id, branch, stack, failure.reason(), failure.message());

@@ -41,6 +41,8 @@ public final class BranchSubmitter {
     /** Keeps the submissions of this coordinator from invalidating one another. */
     private final ReentrantLock commitLock = new ReentrantLock(true);
 
+    private volatile boolean mirrorCloned;
+
     public BranchSubmitter(
             Mirror mirror,
             TargetAnalyzer targets,
@@ -96,7 +98,11 @@ public final class BranchSubmitter {
     private Optional<SubmissionResult> analyzeAndCommit(BranchRequest request, UndecidedChanges state)
             throws IOException {
         String queueMainline = requireMainline(state);
-        mirror.fetchCommits(List.of(queueMainline));
+        if (!mirrorCloned) {
+            // Concurrent first submissions wait for one clone.
+            mirror.fetchCommits(List.of(queueMainline));
+            mirrorCloned = true;
+        }
         FetchedBranch branch = reader.fetchBranch(request.ref());
         LandedChanges landed = new LandedChanges(mirror, reader, queue, branch, queueMainline);
         BranchStack stack =
@@ -105,6 +111,9 @@ public final class BranchSubmitter {
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
         }
+        mirror.fetchCommits(stack.ancestors().stream()
+                .map(ancestor -> ancestor.change().commit())
+                .toList());
         // The queue's time stands still while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
         AnalyzedBranch analyzed =
