@@ -1,0 +1,102 @@
+package io.mergeq.planner.adaptive;
+
+import static io.mergeq.core.BuildKind.PROBE;
+import static io.mergeq.core.BuildKind.SPECULATIVE;
+import static io.mergeq.core.BuildResult.FAILED;
+import static io.mergeq.core.BuildResult.PASSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.BuildState;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.planner.PlannedQueue;
+import io.mergeq.planner.Policy;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdaptivePlannerTest {
+    @Test
+    void probesAHeadWhoseBestPathIsUnlikely() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        IntStream.range(0, 60).forEach(index -> queue.submitChange("c" + index, "t"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("c0").getRunningBuilds().get(0).getKind()).isEqualTo(SPECULATIVE);
+        assertThat(queue.getChange("c50").getRunningBuilds())
+                .extracting(Build::getKind)
+                .containsExactly(PROBE);
+    }
+
+    @Test
+    void doesNotRankFirstAPathThatIsKnownToFail() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        List.of("a", "b", "c", "witness", "head").forEach(id -> queue.submitChange(id, "t"));
+        queue.finishBuild(queue.fundBuild("witness", PROBE), PASSED);
+        queue.finishBuild(queue.fundBuild("head", PROBE), PASSED);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            queue.finishBuild(queue.fundBuild("witness", SPECULATIVE), FAILED, "t");
+        }
+        assertThat(List.of("a", "b", "c"))
+                .allMatch(id -> queue.getPlanner().getLandProbability(queue.getChange(id)) > 0.5);
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("head").getRunningBuilds())
+                .isNotEmpty()
+                .allMatch(build -> !build.getSpec().assumesNotLanded().isEmpty());
+    }
+
+    @Test
+    void leavesSlotsIdleSoonerThanFundNearWorthlessPaths() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100_000);
+        IntStream.range(0, 16).forEach(index -> queue.submitChange("c" + index, "t"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING))
+                .as("of 65,535 paths")
+                .hasSizeBetween(16, 500);
+    }
+
+    @Test
+    void fundsAnUrgentChangeAndItsDependencyBeforeOlderChangesButNotBeforeTheOldest() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 3);
+        IntStream.range(0, 10).forEach(index -> queue.submitChange("c" + index, "t" + index));
+        queue.submitChange("urgent", "t9");
+        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING))
+                .extracting(build -> build.getHead().toString())
+                .containsExactlyInAnyOrder("c0", "c9", "urgent");
+    }
+
+    @Test
+    void preemptsNothingWhileALoweredBudgetDrains() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 4);
+        IntStream.range(0, 5).forEach(index -> queue.submitChange("c" + index, "t" + index));
+        IntStream.range(1, 5).forEach(index -> queue.fundBuild("c" + index, SPECULATIVE));
+        queue.applyCommand(new Command.SetBudget(1, "admin"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING)).hasSize(4);
+    }
+
+    @Test
+    void preemptsNothingOnADrainedWorker() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 1);
+        queue.submitChange("oldest", "t");
+        queue.submitChange("running", "u");
+        queue.fundBuild("running", SPECULATIVE);
+        queue.applyCommand(new Command.SetWorkerDrained("worker", true, "admin"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING)).hasSize(1);
+    }
+}

@@ -1,0 +1,131 @@
+package io.mergeq.planner.inference;
+
+import static io.mergeq.core.BuildKind.PROBE;
+import static io.mergeq.core.BuildKind.SPECULATIVE;
+import static io.mergeq.core.BuildResult.FAILED;
+import static io.mergeq.core.BuildResult.PASSED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.mergeq.core.Verdict;
+import io.mergeq.planner.PlannedQueue;
+import io.mergeq.planner.Policy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutcomeModelTest {
+    private final PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+
+    @Test
+    void passClearsEveryChangeInTheTreeOnTheExercisedTargetsOnly() {
+        queue.submitChange("covered", "t");
+        queue.submitChange("partlyCovered", "t", "u");
+        queue.submitChange("head", "t");
+        double priorRisk = 1 - getProbability("partlyCovered");
+
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+
+        assertThat(getProbability("covered")).isGreaterThan(0.985);
+        assertThat(1 - getProbability("partlyCovered")).isBetween(0.3 * priorRisk, 0.7 * priorRisk);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "t", "t u"})
+    void blameMovesToTheDependencyOnceTheHeadPassesWithoutIt(String failedTargets) {
+        queue.submitChange("dependency", "t", "u");
+        queue.submitChange("head", "t", "u");
+        queue.submitChange("witness", "t", "u");
+        String[] targets = failedTargets.isEmpty() ? new String[0] : failedTargets.split(" ", -1);
+
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, targets);
+        assertThat(getProbability("dependency")).isBetween(0.4, 0.75);
+        assertThat(getProbability("head")).isBetween(0.4, 0.75);
+
+        queue.finishBuild(queue.fundBuild("head", PROBE), PASSED);
+        queue.finishBuild(queue.fundBuild("witness", SPECULATIVE, "head"), FAILED, targets);
+        assertThat(getProbability("dependency")).isLessThan(0.1);
+        assertThat(getProbability("head")).isGreaterThan(0.9);
+    }
+
+    @Test
+    void identifiesTheChangeThatAFailedChangeConflictsWith() {
+        queue.submitChange("partner", "t");
+        queue.submitChange("bystander", "u");
+        queue.submitChange("head", "t", "u");
+        queue.finishBuild(queue.fundBuild("head", PROBE), PASSED);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("partner", SPECULATIVE), PASSED);
+
+        queue.runRound();
+
+        assertThat(queue.findVerdict("head"))
+                .isInstanceOfSatisfying(
+                        Verdict.Failed.class,
+                        verdict -> assertThat(verdict.conflictsWith()).hasToString("partner"));
+        assertThat(queue.getChange("bystander"))
+                .as("a dependency outside the failed target")
+                .isNotNull();
+    }
+
+    @Test
+    void passOverridesEarlierFailures() {
+        queue.submitChange("dependency", "u");
+        queue.submitChange("head", "t", "u");
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        assertThat(getProbability("head")).isLessThan(0.05);
+
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+
+        assertThat(getProbability("head")).isGreaterThan(0.985);
+    }
+
+    @Test
+    void repeatedFailuresOutweighAnEarlierPass() {
+        queue.submitChange("head", "t");
+        queue.finishBuild(queue.fundBuild("head", PROBE), PASSED);
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        assertThat(getProbability("head")).isGreaterThan(0.95);
+
+        for (int attempt = 0; attempt < 4; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        }
+
+        assertThat(getProbability("head")).isLessThan(0.05);
+    }
+
+    @Test
+    void changeThatFailsWithoutItsPrerequisiteLandsAfterIt() {
+        queue.submitChange("prerequisite", "t");
+        queue.submitChange("head", "t");
+        for (int attempt = 0; attempt < 4; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", PROBE), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("prerequisite", SPECULATIVE), PASSED);
+
+        queue.runRoundsUntilIdle();
+        queue.finishBuild(queue.getChange("head").getRunningBuilds().get(0), PASSED);
+
+        assertThat(queue.findVerdict("head")).isInstanceOf(Verdict.Landed.class);
+    }
+
+    @Test
+    void rebuiltPlannerRecoversTheEvidence() {
+        queue.submitChange("dependency", "t");
+        queue.submitChange("head", "t");
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        queue.finishBuild(queue.fundBuild("head", PROBE), PASSED);
+        double expected = getProbability("dependency");
+
+        queue.replacePlanner();
+
+        assertThat(getProbability("dependency")).isLessThan(0.5).isCloseTo(expected, within(0.02));
+    }
+
+    private double getProbability(String id) {
+        return queue.getPlanner().getLandProbability(queue.getChange(id));
+    }
+}
