@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** One failed build, and the builds that were cancelled and funded between it and its head's next failure. */
+/** One failed build, and the builds that were cancelled and funded between it and the failure of a retry. */
 record Refund(String failedBuild, List<String> cancelledBuilds, List<String> fundedBuilds) {
     /** A policy may cancel after the first failure or after the one that confirms it, so every failure is considered. */
     static Refund findLargestRefund(List<LogEvent> events, String defectiveId) {
@@ -17,7 +17,8 @@ record Refund(String failedBuild, List<String> cancelledBuilds, List<String> fun
         for (LogEvent event : events) {
             if (event instanceof LogEvent.BuildFinished finished
                     && defectiveId.equals(finished.head())
-                    && finished.result().equals("failed")) {
+                    && finished.result().equals("failed")
+                    && (latest == null || latest.fundedBuilds.contains(finished.build()))) {
                 latest = new Refund(finished.build(), new ArrayList<>(), new ArrayList<>());
                 refunds.add(latest);
             } else if (latest != null && event instanceof LogEvent.BuildCancelRequested cancel) {

@@ -32,8 +32,8 @@ import picocli.CommandLine.Option;
         description = "Measure the time from a failed build until the slots of its dependents run new builds.")
 public final class RefundBenchmark implements Callable<Integer> {
     private static final int WORKER_COUNT = 8;
-    private static final double DEFECTIVE_DURATION_S = 0.2;
-    private static final double DEPENDENT_DURATION_S = 0.55;
+    private static final double DEFECTIVE_DURATION_S = 0.25;
+    private static final double DEPENDENT_DURATION_S = 0.65;
     private static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(30);
     /** The planner would otherwise learn that every change like the defective one fails, and fund nothing on it. */
     private static final int SOUND_CHANGES_PER_TRIAL = 50;
