@@ -13,7 +13,6 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
-import io.mergeq.planner.K;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.inference.OutcomeModel;
 import io.mergeq.planner.prior.DurationPrior;
@@ -30,6 +29,9 @@ import java.util.Set;
  * {@link EvaluationSchedule} says which heads a round updates.
  */
 public final class AdaptivePlanner implements Planner {
+    /** In mean build durations. */
+    private static final double SWEEP_PERIOD = 0.05;
+
     private static final long MIN_IDLE_ROUND_INTERVAL_MS = 20;
 
     // One step of preparation takes a fraction of a millisecond. Its work is counted in dependency edges.
@@ -134,7 +136,7 @@ public final class AdaptivePlanner implements Planner {
 
     private void addHead(PendingChange change) {
         Head head = graph.addHead(change, model.addChange(change));
-        costs.initializeCurve(head, queue.getTimeMs());
+        costs.initializeCurve(head);
         schedule.markDue(head);
     }
 
@@ -158,9 +160,7 @@ public final class AdaptivePlanner implements Planner {
     }
 
     private void learnOutcome(ChangeOutcome outcome) {
-        if (K.usePriors > 0) {
-            priors.learnOutcome(outcome);
-        }
+        priors.learnOutcome(outcome);
         durations.learnOutcome(outcome);
         latencies.learnOutcome(outcome);
     }
@@ -256,7 +256,7 @@ public final class AdaptivePlanner implements Planner {
     }
 
     private double getSweepPeriodMs() {
-        return Math.max(MIN_IDLE_ROUND_INTERVAL_MS, K.refresh * costs.getTimeScaleMs());
+        return Math.max(MIN_IDLE_ROUND_INTERVAL_MS, SWEEP_PERIOD * costs.getTimeScaleMs());
     }
 
     private void startSweep() {
@@ -266,8 +266,8 @@ public final class AdaptivePlanner implements Planner {
                     (double) (roundTimeMs - heads.get(0).change.getAcceptedAtMs()));
         }
         schedule.startSweep(heads, roundTimeMs);
-        costs.tailWeight = Math.pow(K.refPrice / allocator.getMeanPrice(), K.useAdapt);
-        costs.startRecomputation(heads, roundTimeMs);
+
+        costs.startRecomputation(heads, roundTimeMs, allocator.getMeanPrice());
         if (urgencyChanged) {
             urgencyChanged = false;
             heads.forEach(schedule::markDue);
@@ -281,7 +281,7 @@ public final class AdaptivePlanner implements Planner {
         head.durationMs = durations.predictDurationMs(head.change, roundTimeMs);
         CandidateStream stream = new CandidateStream(head, costs, durations, roundTimeMs);
         head.candidates = stream;
-        costs.updateForecast(head, stream.getPaths(), roundTimeMs);
+        head.delayCurve.forecast = ReadinessForecast.of(head, stream.getPaths(), roundTimeMs, costs.getTimeScaleMs());
         allocator.updateHead(head, stream);
         failures.scheduleCheck(head);
     }

@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.K;
 import io.mergeq.planner.inference.ChangeBelief;
 import java.util.List;
 
@@ -13,6 +12,29 @@ import java.util.List;
  * shrink with every build of the head that already runs, so builds are valued in the order in which they are added.
  */
 final class BuildValuation {
+    // When a build's two gains accrue, in mean build durations after its finish.
+    private static final double DECISION_LOOKAHEAD = 0.1;
+    private static final double INFORMATION_LOOKAHEAD = 0.87;
+
+    /** The gain from running a necessary build now, even with slack, instead of when slots may be dearer. */
+    private static final double THROUGHPUT_RATE = 3.4;
+
+    /** Bounds the value of a build that is certain to be needed. */
+    private static final double MIN_WASTE_SHARE = 0.09;
+
+    /** The probability that a path which does not hold is refuted before its build finishes. */
+    private static final double EARLY_REFUTATION_PROBABILITY = 0.25;
+
+    // Corrections to the terms of the estimate, found by search: see journal/adaptive-policy.md.
+    private static final double PATH_PROBABILITY_EXPONENT = 1.09;
+    private static final double PROBE_WEIGHT = 0.78;
+    private static final double CONFLICT_WEIGHT = 1.5;
+    private static final double SUSPICION_WEIGHT = 0.6;
+    private static final double FLAKE_WEIGHT = 2;
+    private static final double CONFIRMATION_WEIGHT = 0.45;
+    private static final double FALSE_ALARM_WEIGHT = 0.2;
+
+    private static final double MAX_HEDGE_NEED = 0.7;
     private static final double MIN_UNCERTAINTY = 1e-4;
 
     /** A path that the model cannot explain, such as one that does not merge, waits after this many failures. */
@@ -21,7 +43,10 @@ final class BuildValuation {
     private final Head head;
     private final ChangeBelief belief;
     private final double decisionRate;
-    private double relevance;
+
+    /** The probability that the head is neither withdrawn nor failed with its stack parent. */
+    private final double relevance;
+
     private final double informationRate;
     private final double suspicionUncertainty;
     private final boolean isUncertain;
@@ -37,14 +62,13 @@ final class BuildValuation {
         this.head = head;
         this.belief = head.belief;
         double scaleMs = costs.getTimeScaleMs();
-        relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
-        relevance *= Math.pow(scaleMs / head.durationMs, Math.log(K.durationPower));
+        this.relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
+
         double finishMs = nowMs + head.durationMs;
-        this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + K.lookahead * scaleMs);
-        this.informationRate =
-                relevance * K.infoWeight * costs.getInformationRate(head, finishMs + K.infoHorizon * scaleMs);
+        this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + DECISION_LOOKAHEAD * scaleMs);
+        this.informationRate = relevance * costs.getInformationRate(head, finishMs + INFORMATION_LOOKAHEAD * scaleMs);
         double blame = belief.getBlameProbability();
-        this.suspicionUncertainty = K.suspectInfo * Math.min(blame, 1 - blame);
+        this.suspicionUncertainty = SUSPICION_WEIGHT * Math.min(blame, 1 - blame);
         this.isUncertain = !head.isRejectable()
                 && suspicionUncertainty
                                 + belief.getUntestedDefectProbability()
@@ -64,12 +88,8 @@ final class BuildValuation {
                 clarity /= getHarmlessProbability(dependency);
             }
         }
-        return new FundedPath(excluded, probability, Math.min(1, clarity) * (1 - K.refuteShare * (1 - probability)));
-    }
-
-    /** Returns whether a conflict of the head could go undetected although the builds added so far finish. */
-    boolean mayMissConflict() {
-        return isUncertain && conflictMissProbability > 0.3;
+        return new FundedPath(
+                excluded, probability, Math.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
     }
 
     /** Returns the value of one more build of {@code path}. */
@@ -84,28 +104,18 @@ final class BuildValuation {
         if (path.failureCount >= MAX_SPECULATIVE_FAILURES && !head.dependencies.isEmpty()) {
             return 0;
         }
-        double decidingProbability = Math.pow(path.probability, K.gamma) * getNeedProbability(path);
+        double decidingProbability = Math.pow(path.probability, PATH_PROBABILITY_EXPONENT) * getNeedProbability(path);
+        double conflictUncertainty =
+                belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare();
         double revealed = getRevealedProbability(path.clarity)
-                + K.conflictInfo
-                        * (belief.getUntestedConflictProbability()
-                                + suspicionUncertainty * belief.getConflictBlameShare())
-                        * getDetectionGain(conflictMissProbability, path.clarity);
-        return getDecisionValue(decidingProbability)
-                + revealed * informationRate / (1 - decidingProbability + K.oddsFloor);
-    }
-
-    double getDecisionValue(double decidingProbability) {
-        return decidingProbability
-                * (decisionRate + relevance * K.floorWeight * Math.pow(decidingProbability, K.floorPower))
-                / (1 - decidingProbability + K.oddsFloor);
+                + CONFLICT_WEIGHT * conflictUncertainty * getDetectionGain(conflictMissProbability, path.clarity);
+        double throughputRate = relevance * THROUGHPUT_RATE * Math.sqrt(decidingProbability);
+        return (decidingProbability * (decisionRate + throughputRate) + revealed * informationRate)
+                / (1 - decidingProbability + MIN_WASTE_SHARE);
     }
 
     double getProbeValue() {
-        return (expectedResultCount > 0 ? K.pairCost : 1)
-                * K.probe
-                * getRevealedProbability(1)
-                * informationRate
-                / (1 + K.oddsFloor);
+        return PROBE_WEIGHT * getRevealedProbability(1) * informationRate / (1 + MIN_WASTE_SHARE);
     }
 
     void addPathBuild(FundedPath path) {
@@ -131,9 +141,10 @@ final class BuildValuation {
             return 1;
         }
         double sound = belief.getSoundProbability();
-        boolean needsTwoFailures = sound * belief.getRepeatFlakeProbability() > K.verdict * (1 - sound);
-        double confirmation = needsTwoFailures ? K.confirmNeed * (1 - sound) * getSecondResultNeed() : 0;
-        return K.hedge * sound * belief.getFlakeProbability() + confirmation;
+        boolean needsTwoFailures =
+                sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
+        double confirmation = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) * getSecondResultNeed() : 0;
+        return Math.min(MAX_HEDGE_NEED, FLAKE_WEIGHT * sound * belief.getFlakeProbability() + confirmation);
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
@@ -146,7 +157,7 @@ final class BuildValuation {
                 Math.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
         return (defect + suspicionUncertainty * (1 - belief.getConflictBlameShare()))
                         * getDetectionGain(defectMissProbability, clarity)
-                + K.ambiguity * flake * clarity * Math.min(1, expectedResultCount) * getSecondResultNeed();
+                + FALSE_ALARM_WEIGHT * flake * clarity * Math.min(1, expectedResultCount) * getSecondResultNeed();
     }
 
     private double getSecondResultNeed() {

@@ -5,9 +5,9 @@ import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
+import io.mergeq.core.CancelReason;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.planner.K;
 import io.mergeq.planner.prior.DurationPrior;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * hedges of its running paths and with a probe. It also finds the head's least valuable running build.
  */
 final class CandidateStream {
+    private static final double MIN_PATH_SCORE = Math.log(0.001);
+
+    /** The share of a head's risk that one build exercises; the rest is conflicts with changes that it omits. */
+    private static final double SURVIVAL_EVIDENCE_SHARE = 0.9;
+
+    /** The least value of a build that replaces one on a silent worker: enough to get an idle slot. */
+    private static final double MIN_REPLACEMENT_VALUE = 1.01 * ValueAllocator.MIN_PRICE;
+
     private final Head head;
     private final long nowMs;
     private final DurationPrior durations;
@@ -31,6 +39,7 @@ final class CandidateStream {
     private int nextRank;
     private @Nullable FundedPath nextPath;
     private boolean hasProbe;
+    private boolean probeInterrupted;
 
     private @Nullable FundedPath bestPath;
     private double bestValue;
@@ -42,7 +51,7 @@ final class CandidateStream {
         this.nowMs = nowMs;
         this.durations = durations;
         head.untestedRiskFactor = 1;
-        this.scope = K.useScope > 0 ? FailureScope.find(head) : null;
+        this.scope = FailureScope.find(head);
         this.distribution = new PathDistribution(head, head.dependencies);
         this.valuation = new BuildValuation(head, costs, nowMs);
         head.nextResultAtMs = Double.POSITIVE_INFINITY;
@@ -53,6 +62,13 @@ final class CandidateStream {
             } else if (record.result() == BuildResult.FAILED
                     && tracked.getBuild().isEligibleForLanding()) {
                 getPath(tracked.getExcluded()).failureCount++;
+            } else if (record.cancelReason() == CancelReason.SESSION_SUSPECTED
+                    && record.state() == BuildState.CANCELLING) {
+                if (tracked.getBuild().getKind() == BuildKind.PROBE) {
+                    probeInterrupted = true;
+                } else {
+                    getPath(tracked.getExcluded()).interrupted = true;
+                }
             }
         }
         for (TrackedBuild tracked : head.builds) {
@@ -60,9 +76,7 @@ final class CandidateStream {
                 addRunningBuild(tracked);
             }
         }
-        if (K.useIsolation > 0 && valuation.mayMissConflict()) {
-            addIsolatingPath();
-        }
+
         selectBest();
     }
 
@@ -99,41 +113,13 @@ final class CandidateStream {
         return paths;
     }
 
-    /** Adds the path that omits every suspect that could fail the build, and so tests only the head's own conflicts. */
-    private void addIsolatingPath() {
-        List<Head> excluded = new ArrayList<>();
-        boolean omitsLikelyLanding = false;
-        for (Head dependency : head.dependencies) {
-            if (dependency.getLandProbability() < 0.5
-                    || (dependency.parent != null && excluded.contains(dependency.parent))) {
-                excluded.add(dependency);
-            } else if (dependency.suspect && head.belief.getKnownExposure(dependency.belief) > K.isolate) {
-                excluded.add(dependency);
-                omitsLikelyLanding = true;
-            }
-        }
-        if (omitsLikelyLanding && distribution.getProbability(excluded) > 0) {
-            getPath(excluded);
-        }
-    }
-
     private void addRunningBuild(TrackedBuild tracked) {
         Build build = tracked.getBuild();
         FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Math.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         // Preemption forfeits the elapsed time and saves only the remaining time.
-        double value = (path == null ? valuation.getProbeValue() : valuation.getPathValue(path))
-                * (1 + K.progress * elapsedMs / remainingMs);
-        if (path != null && scope != null && !path.failed && !path.decided && path.runningCount == 0) {
-            // Its other assumptions need only stay unrefuted until it finishes.
-            value = Math.max(
-                    value,
-                    K.scopeKeep
-                            * valuation.getDecisionValue(scope.getProbability(path.excluded))
-                            * elapsedMs
-                            / remainingMs);
-        }
+        double value = getValue(path) * (1 + elapsedMs / remainingMs);
         if (value < worstValue) {
             worstValue = value;
             worstBuild = build;
@@ -142,7 +128,7 @@ final class CandidateStream {
         double clarity = path == null ? 1 : path.clarity;
         head.untestedRiskFactor = Math.min(
                 head.untestedRiskFactor,
-                1 - K.useSurvival * 0.9 * clarity * (1 - durations.getSurvivalRatio(elapsedMs)));
+                1 - SURVIVAL_EVIDENCE_SHARE * clarity * (1 - durations.getSurvivalRatio(elapsedMs)));
     }
 
     private void addBuild(@Nullable FundedPath path, BuildKind kind, double finishMs) {
@@ -160,17 +146,25 @@ final class CandidateStream {
         }
     }
 
+    /** Returns the value of one more build of {@code path}, or of a probe if that is null. */
+    private double getValue(@Nullable FundedPath path) {
+        double value = path == null ? valuation.getProbeValue() : valuation.getPathValue(path);
+        boolean isReplacement =
+                path == null ? probeInterrupted : path.interrupted && path.runningCount == 0 && !path.decided;
+        return isReplacement ? Math.max(value, MIN_REPLACEMENT_VALUE) : value;
+    }
+
     private void selectBest() {
         while (nextRank == 0
                 || (nextPath != null
                         && (nextPath.decided || (nextPath.failed && nextRank < 16) || nextPath.runningCount > 0))) {
-            List<Head> excluded = distribution.findPath(nextRank++, Math.log(K.minPath));
+            List<Head> excluded = distribution.findPath(nextRank++, MIN_PATH_SCORE);
             nextPath = excluded == null ? null : getPath(excluded);
         }
         bestPath = null;
-        bestValue = hasProbe ? 0 : valuation.getProbeValue();
+        bestValue = hasProbe ? 0 : getValue(null);
         for (FundedPath path : paths) {
-            double value = path.runningCount < 2 ? valuation.getPathValue(path) : 0;
+            double value = path.runningCount < 2 ? getValue(path) : 0;
             if (value > bestValue) {
                 bestValue = value;
                 bestPath = path;

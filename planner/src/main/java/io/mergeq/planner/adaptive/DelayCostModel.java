@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.K;
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.Arrays;
 import java.util.List;
@@ -16,9 +15,38 @@ import java.util.List;
  */
 final class DelayCostModel {
     private static final int POINT_COUNT = DelayCurve.POINT_COUNT;
+
+    // Times, in mean build durations.
     private static final double GRID_START = 0.6;
     private static final double GRID_STEP = 0.27;
-    private static final double URGENT_RATE = 100;
+    private static final double FORECAST_SPREAD = 0.7;
+    private static final double INITIAL_TAIL_LATENCY = 2.2;
+
+    // The tail rate is a logistic step of this width, this far above this quantile of the recent latencies.
+    private static final double TAIL_WIDTH = 0.16;
+    private static final double TAIL_OFFSET = 0.12;
+    private static final double TAIL_QUANTILE = 0.86;
+
+    // Cost rates, in the unit of the slot price.
+    private static final double BASE_RATE = 0.25;
+    private static final double TAIL_RATE = 7;
+    private static final double URGENT_RATE = 1000;
+
+    /** The dearer slots are, the less the tail counts: a queue that falls behind needs throughput first. */
+    private static final double TAIL_PRICE_EXPONENT = 0.7;
+
+    /** Keeps two late ancestors of one change from each making the other's builds worthless. */
+    private static final double MIN_READY_PROBABILITY = 0.06;
+
+    /** The share of a head's tail rate that counts even if its dependencies are forecast to finish later. */
+    private static final double UNCONDITIONAL_TAIL_SHARE = 0.1;
+
+    /** The other descendants have builds for both outcomes, and gain nothing from an early result. */
+    private static final double UNHEDGED_DESCENDANT_SHARE = 0.4;
+
+    // A late result also makes each dependent, and in part its own dependents, waste builds.
+    private static final double WASTE_RATE_PER_DEPENDENT = 1.7;
+    private static final double DEPENDENT_EXPONENT = 1.14;
 
     private final DurationPrior durations;
     private final LatencyWindow latencies;
@@ -29,8 +57,7 @@ final class DelayCostModel {
     private long gridOriginMs;
     private List<Head> recomputedHeads = List.of();
     private int recomputationStep;
-    double tailWeight = 1;
-    private final java.util.SplittableRandom random = new java.util.SplittableRandom(1);
+    private double maxTailRate = TAIL_RATE;
 
     DelayCostModel(DurationPrior durations, LatencyWindow latencies) {
         this.durations = durations;
@@ -47,26 +74,25 @@ final class DelayCostModel {
         DelayCurve curve = head.delayCurve;
         return interpolate(curve.ownRate, curve.ready, timeMs)
                 + interpolate(curve.descendantRate, curve.ready, timeMs)
-                + K.floorTail * (getLatencyRate(head, timeMs) - K.linear);
+                + UNCONDITIONAL_TAIL_SHARE * getTailRate(head, timeMs);
     }
 
     /** Returns the cost rate of the deciding builds of the dependents of {@code head} finishing after {@code timeMs}. */
     double getInformationRate(Head head, double timeMs) {
-        return K.lateInfo * interpolate(head.delayCurve.descendantRate, head.delayCurve.ready, timeMs)
-                + K.infoFloor
-                        * 10
-                        * Math.pow(
-                                (head.dependents.size() + head.delayCurve.arrivalsPerMs * timeScaleMs) / 10,
-                                K.dependentPower);
+        DelayCurve curve = head.delayCurve;
+        double dependentCount = head.dependents.size() + curve.expectedArrivalCount;
+        return UNHEDGED_DESCENDANT_SHARE * interpolate(curve.descendantRate, curve.ready, timeMs)
+                + WASTE_RATE_PER_DEPENDENT * Math.pow(dependentCount, DEPENDENT_EXPONENT);
     }
 
     /** Moves the grid to {@code nowMs}, and schedules the recomputation of every curve. {@code heads} is in queue order. */
-    void startRecomputation(List<Head> heads, long nowMs) {
+    void startRecomputation(List<Head> heads, long nowMs, double meanSlotPrice) {
         gridOriginMs = nowMs;
         timeScaleMs = durations.getMeanMs();
 
         tailLatencyMs =
-                K.tailScale * latencies.getQuantileMs(K.tailQuantile, 2.2 * timeScaleMs) + K.tailOffset * timeScaleMs;
+                latencies.getQuantileMs(TAIL_QUANTILE, INITIAL_TAIL_LATENCY * timeScaleMs) + TAIL_OFFSET * timeScaleMs;
+        maxTailRate = TAIL_RATE * Math.pow(meanSlotPrice, -TAIL_PRICE_EXPONENT);
         recomputedHeads = heads;
         recomputationStep = 0;
     }
@@ -89,54 +115,19 @@ final class DelayCostModel {
     }
 
     /** Computes the curve of a new head, which has no dependents, on the current grid. */
-    void initializeCurve(Head head, long nowMs) {
+    void initializeCurve(Head head) {
         int recentCount = 0;
         for (Head dependency : head.dependencies) {
             recentCount += head.change.getAcceptedAtMs() - dependency.change.getAcceptedAtMs() < timeScaleMs ? 1 : 0;
         }
-        head.delayCurve.arrivalsPerMs = (recentCount + 0.5) / timeScaleMs;
-        head.delayCurve.laterFinishMs = (double) nowMs;
+        head.delayCurve.expectedArrivalCount = recentCount + 0.5;
         computeForward(head);
         computeBackward(head);
     }
 
-    /** Forecasts when the deciding build of {@code head} finishes, from its funded {@code paths}. */
-    void updateForecast(Head head, List<FundedPath> paths, long nowMs) {
-        DelayCurve curve = head.delayCurve;
-        curve.decidedProbability = 0;
-        curve.runningProbability = 0;
-        curve.nextProbability = 0;
-        double weightedRemainingMs = 0;
-        for (FundedPath path : paths) {
-            if (path.decided || path.failed) {
-                curve.decidedProbability += path.probability;
-            } else if (path.runningCount > 0) {
-                curve.runningProbability += path.probability;
-                weightedRemainingMs += path.probability * (path.earliestFinishMs - nowMs);
-            } else {
-                curve.nextProbability += path.probability;
-            }
-        }
-        curve.runningFinishMs = nowMs + weightedRemainingMs / Math.max(1e-9, curve.runningProbability);
-        curve.nextFinishMs = nowMs + head.durationMs;
-        curve.laterFinishMs = curve.nextFinishMs + estimateWaitForEvidenceMs(head, nowMs);
-    }
-
-    /** Returns how long it takes until builds have settled the outcomes of the dependencies of {@code head}. */
-    private double estimateWaitForEvidenceMs(Head head, long nowMs) {
-        double totalUncertainty = 1e-9;
-        double weightedWaitMs = 0;
-        for (Head dependency : head.dependencies) {
-            double uncertainty = Math.min(dependency.getLandProbability(), 1 - dependency.getLandProbability());
-            totalUncertainty += uncertainty;
-            weightedWaitMs += uncertainty * Math.max(0, Math.min(timeScaleMs, dependency.nextResultAtMs - nowMs));
-        }
-        return K.waitScale * weightedWaitMs / totalUncertainty * (1 + Math.log1p(totalUncertainty));
-    }
-
     private void computeForward(Head head) {
         DelayCurve curve = head.delayCurve;
-        sampleRollouts(head);
+
         Arrays.fill(curve.unblocked, 1);
         for (Head dependency : head.dependencies) {
             DelayCurve other = dependency.delayCurve;
@@ -146,42 +137,12 @@ final class DelayCostModel {
         }
         for (int point = 0; point < POINT_COUNT; point++) {
             double timeMs = getGridTimeMs(point);
-            curve.ready[point] = K.readyFloor + (1 - K.readyFloor) * getReadyProbability(curve, timeMs);
+            curve.ready[point] = MIN_READY_PROBABILITY
+                    + (1 - MIN_READY_PROBABILITY)
+                            * curve.forecast.getReadyProbability(timeMs, FORECAST_SPREAD * timeScaleMs);
             curve.unblocked[point] = Math.max(1e-30, curve.unblocked[point] * curve.ready[point]);
-            if (curve.rollouts.length > 0) {
-                int count = 0;
-                for (float finalMs : curve.rollouts) {
-                    count += finalMs <= timeMs - gridOriginMs ? 1 : 0;
-                }
-                curve.unblocked[point] = (count + 0.01) / curve.rollouts.length;
-            }
-            curve.ownRate[point] = curve.unblocked[point] * getLatencyRate(head, timeMs);
-        }
-    }
 
-    /** Samples when the head becomes final: its own ready time, or the latest final time of a dependency. */
-    private void sampleRollouts(Head head) {
-        DelayCurve curve = head.delayCurve;
-        if (curve.rollouts.length == 0) {
-            return;
-        }
-        for (int index = 0; index < curve.rollouts.length; index++) {
-            double draw = random.nextDouble() - curve.decidedProbability;
-            double readyMs = draw < 0 || random.nextDouble() < K.readyFloor
-                    ? (double) gridOriginMs
-                    : draw < curve.runningProbability
-                            ? curve.runningFinishMs
-                            : draw < curve.runningProbability + curve.nextProbability
-                                    ? curve.nextFinishMs
-                                    : curve.laterFinishMs;
-            readyMs += random.nextDouble() < head.belief.getFlakeProbability() && draw >= 0 ? 0.6 * head.durationMs : 0;
-            curve.rollouts[index] =
-                    (float) (readyMs - gridOriginMs + (random.nextDouble() - 0.5) * 5 * K.spread * timeScaleMs);
-        }
-        for (Head dependency : head.dependencies) {
-            for (int index = 0; index < curve.rollouts.length; index++) {
-                curve.rollouts[index] = Math.max(curve.rollouts[index], dependency.delayCurve.rollouts[index]);
-            }
+            curve.ownRate[point] = curve.unblocked[point] * (BASE_RATE + getTailRate(head, timeMs));
         }
     }
 
@@ -197,40 +158,15 @@ final class DelayCostModel {
                         Math.max(curve.descendantRate[point], runningTotals[point] + other.descendantRate[point]);
             }
         }
-        for (int point = 0; point < POINT_COUNT; point++) {
-            // Future dependents wait for this head once their own latency would have passed the median.
-            double horizonMs = getGridTimeMs(point) - gridOriginMs;
-            double waitingCount = K.future * curve.arrivalsPerMs * Math.max(0, horizonMs - timeScaleMs);
-            double futureRate =
-                    curve.unblocked[point] * waitingCount * getLatencyRate((3 * horizonMs + timeScaleMs) / 4);
-            curve.descendantRate[point] = Math.max(curve.descendantRate[point], runningTotals[point] + futureRate);
+    }
+
+    /** Returns the cost rate of the latency of {@code head} at {@code timeMs}, beyond {@link #BASE_RATE}. */
+    private double getTailRate(Head head, double timeMs) {
+        if (head.change.isUrgent()) {
+            return URGENT_RATE;
         }
-    }
-
-    private double getReadyProbability(DelayCurve curve, double timeMs) {
-        double spreadMs = K.spread * timeScaleMs;
-        double laterProbability =
-                Math.max(0, 1 - curve.decidedProbability - curve.runningProbability - curve.nextProbability);
-        return Math.min(
-                1,
-                curve.decidedProbability
-                        + curve.runningProbability * computeRamp((timeMs - curve.runningFinishMs) / spreadMs)
-                        + curve.nextProbability * computeRamp((timeMs - curve.nextFinishMs) / spreadMs)
-                        + laterProbability * computeRamp((timeMs - curve.laterFinishMs) / (2 * spreadMs)));
-    }
-
-    private double getLatencyRate(Head head, double timeMs) {
-        return head.change.isUrgent() ? URGENT_RATE : getLatencyRate(timeMs - head.change.getAcceptedAtMs());
-    }
-
-    private double getLatencyRate(double latencyMs) {
-        return K.linear
-                + tailWeight * K.tail / (1 + Math.exp((tailLatencyMs - latencyMs) / (K.tailWidth * timeScaleMs)));
-    }
-
-    /** A piecewise linear approximation of the logistic function. */
-    private static double computeRamp(double value) {
-        return Math.max(0, Math.min(1, 0.5 + value / 5));
+        double latencyMs = timeMs - head.change.getAcceptedAtMs();
+        return maxTailRate / (1 + Math.exp((tailLatencyMs - latencyMs) / (TAIL_WIDTH * timeScaleMs)));
     }
 
     private double getGridTimeMs(int point) {

@@ -1,7 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.K;
-
 /** One head's values on the time grid of the {@link DelayCostModel}, and the forecast that they come from. */
 final class DelayCurve {
     static final int POINT_COUNT = 8;
@@ -15,18 +13,11 @@ final class DelayCurve {
     /** The cost rate of the head's own latency, times {@link #unblocked}. */
     final double[] ownRate = new double[POINT_COUNT];
 
-    /** The sum of {@link #ownRate} over the head's present and future descendants. */
+    /** The sum of {@link #ownRate} over the head's descendants. */
     final double[] descendantRate = new double[POINT_COUNT];
 
-    final float[] rollouts = new float[(int) K.useRollouts];
+    ReadinessForecast forecast = ReadinessForecast.READY;
 
-    double decidedProbability;
-    double runningProbability;
-    double runningFinishMs;
-    double nextProbability;
-    double nextFinishMs;
-    double laterFinishMs;
-
-    /** The rate at which new dependents arrive. */
-    double arrivalsPerMs;
+    /** The number of new dependents that are expected during one mean build duration. */
+    double expectedArrivalCount;
 }

@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.K;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * changes wait, a sweep also evaluates every head once per period, at an even pace.
  */
 final class EvaluationSchedule {
+    private static final double MAX_DRIFT = 0.1;
+    private static final double MAX_DRIFT_PER_DEPENDENCY = 0.002;
+
     private final PriorityQueue<Head> dueHeads = new PriorityQueue<>(Head.QUEUE_ORDER);
     private List<Head> sweptHeads = List.of();
     private int sweepIndex;
@@ -30,7 +32,7 @@ final class EvaluationSchedule {
         head.outdated = true;
         head.drift += drift;
         // An evaluation costs time per dependency, and one dependency among many seldom changes what is funded.
-        if (head.drift > K.drift + K.driftPerDependency * head.dependencies.size()) {
+        if (head.drift > MAX_DRIFT + MAX_DRIFT_PER_DEPENDENCY * head.dependencies.size()) {
             markDue(head);
         }
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureScope {
     private final Set<Head> dependencies;
-    private final PathDistribution distribution;
+
     private final Set<Long> decidedPathKeys = new HashSet<>();
 
     private FailureScope(Head head, @Nullable String target) {
@@ -23,7 +23,7 @@ final class FailureScope {
                         target == null || dependency.change.getSpec().affectsTarget(target))
                 .toList();
         this.dependencies = new HashSet<>(scoped);
-        this.distribution = new PathDistribution(head, scoped);
+
         for (TrackedBuild tracked : head.builds) {
             BuildRecord build = tracked.getBuild().getRecord();
             boolean decides = target == null
@@ -48,11 +48,6 @@ final class FailureScope {
     /** Returns whether a finished build fails the head if the path that omits {@code excluded} holds. */
     boolean isDecided(List<Head> excluded) {
         return !decidedPathKeys.isEmpty() && decidedPathKeys.contains(Head.computePathKey(restrictPath(excluded)));
-    }
-
-    /** Returns the probability that the path that omits {@code excluded} holds within this scope. */
-    double getProbability(List<Head> excluded) {
-        return distribution.getProbability(restrictPath(excluded));
     }
 
     private List<Head> restrictPath(List<Head> excluded) {

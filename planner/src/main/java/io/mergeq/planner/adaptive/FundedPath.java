@@ -16,6 +16,9 @@ final class FundedPath {
     /** Whether a finished build fails the head if this path holds, unless new evidence clears the head. */
     boolean failed;
 
+    /** Whether a build of this path is on a worker that has fallen silent. */
+    boolean interrupted;
+
     boolean hasSpeculativeBuild;
     int runningCount;
     int failureCount;

@@ -1,7 +1,6 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.PendingChange;
-import io.mergeq.planner.K;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -12,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's state for one pending change. */
 final class Head {
+    /** A change is failed only once the probability that this is a false rejection is at most this. */
+    static final double MAX_FALSE_REJECTION_PROBABILITY = 0.012;
+
     private static final double MIN_PROBABILITY = 1e-6;
+    private static final double ABSOLUTE_TOLERANCE = 5e-4;
+    private static final double RELATIVE_TOLERANCE = 0.15;
 
     static final Comparator<Head> QUEUE_ORDER = Comparator.comparingLong(head -> head.sequence);
 
@@ -104,20 +108,14 @@ final class Head {
 
     /** Returns whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
     boolean isRejectable() {
-        return 1 - belief.getBlameProbability() <= K.verdict;
+        return 1 - belief.getBlameProbability() <= MAX_FALSE_REJECTION_PROBABILITY;
     }
 
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
     boolean publishProbability() {
-        double own = Math.max(
-                MIN_PROBABILITY,
-                Math.min(
-                        1 - MIN_PROBABILITY,
-                        (1
-                                        - belief.getBlameProbability()
-                                        - (1 - belief.getBlameProbability() - belief.getSoundProbability())
-                                                * untestedRiskFactor)
-                                * (1 - cancelProbability)));
+        double unblamed = 1 - belief.getBlameProbability();
+        double sound = unblamed - (unblamed - belief.getSoundProbability()) * untestedRiskFactor;
+        double own = Math.max(MIN_PROBABILITY, Math.min(1 - MIN_PROBABILITY, sound * (1 - cancelProbability)));
         suspect = SuspectGroups.isSuspect(this);
         double joint = Math.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1 && !differs(own, ownProbability) && !differs(joint, landProbability)) {
@@ -131,6 +129,7 @@ final class Head {
     }
 
     private static boolean differs(double left, double right) {
-        return Math.abs(left - right) > 5e-4 + K.publish * Math.min(Math.min(left, right), 1 - Math.max(left, right));
+        return Math.abs(left - right)
+                > ABSOLUTE_TOLERANCE + RELATIVE_TOLERANCE * Math.min(Math.min(left, right), 1 - Math.max(left, right));
     }
 }

@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.K;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.enumeration.JointOutcomes;
 import io.mergeq.planner.enumeration.OutcomeStream;
@@ -41,7 +40,7 @@ final class PathDistribution {
             findStacks(head, dependencies);
             suspects.removeAll(parents);
         }
-        if (suspects.size() > 1 && K.joint > 0) {
+        if (suspects.size() > 1) {
             jointMembers = new HashSet<>();
             for (List<Head> group : SuspectGroups.findGroups(suspects)) {
                 jointMembers.addAll(group);

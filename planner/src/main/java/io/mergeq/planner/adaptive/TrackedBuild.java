@@ -44,9 +44,11 @@ final class TrackedBuild {
     /** Returns whether the build runs, or has or may yet give a result that could decide its head. */
     boolean isRelevant() {
         BuildRecord record = build.getRecord();
-        boolean mayPass = record.result() == BuildResult.PASSED || record.state() == BuildState.CANCELLING;
+        if (record.state() == BuildState.CANCELLING) {
+            return build.getKind() == BuildKind.PROBE || build.isEligibleForLanding();
+        }
         return record.state() == BuildState.RUNNING
                 || record.result() == BuildResult.FAILED
-                || (mayPass && build.isEligibleForLanding());
+                || (record.result() == BuildResult.PASSED && build.isEligibleForLanding());
     }
 }

@@ -3,7 +3,6 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
-import io.mergeq.planner.K;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,17 @@ import org.jspecify.annotations.Nullable;
  * preempted when its value has fallen well below the price and a better candidate waits.
  */
 final class ValueAllocator {
+    /** The price while slots are plentiful. It sets how many build minutes a lightly loaded queue spends. */
+    static final double MIN_PRICE = 0.115;
+
+    private static final double MAX_PRICE = 12;
+
+    /** The price rises from its minimum to its maximum over this last share of the slots. */
+    private static final double RESERVE_SHARE = 0.03;
+
+    /** A build is preempted only if its value is below the price by this factor. */
+    private static final double PREEMPTION_HYSTERESIS = 2.5;
+
     private final CandidateHeap<HeadEntry> candidates = new CandidateHeap<>();
 
     /** Keyed by negated value, so that the least valuable running build is first. */
@@ -71,13 +81,12 @@ final class ValueAllocator {
     private void addPreemptions(
             SlotLedger ledger, int soonFreeCount, int capacity, Consumer<Head> evaluator, List<Command> commands) {
         // While a lowered budget drains, a preempted build frees no slot.
-        Head waiting =
-                capacity > ledger.getBudget() ? null : findBestAbove(candidates, Math.log(K.minPrice), evaluator);
-        double logDemand = waiting == null ? Math.log(K.minPrice) : waiting.fundingEntry.getPriority();
+        Head waiting = capacity > ledger.getBudget() ? null : findBestAbove(candidates, Math.log(MIN_PRICE), evaluator);
+        double logDemand = waiting == null ? Math.log(MIN_PRICE) : waiting.fundingEntry.getPriority();
         int freeCount = soonFreeCount;
         while (true) {
             double price = Math.exp(freeCount == 0 ? logDemand : Math.min(logDemand, getLogPrice(freeCount, capacity)));
-            Head head = findBestAbove(runningBuilds, -price / K.hysteresis, evaluator);
+            Head head = findBestAbove(runningBuilds, -price / PREEMPTION_HYSTERESIS, evaluator);
             if (head == null) {
                 return;
             }
@@ -105,7 +114,7 @@ final class ValueAllocator {
     }
 
     private static double getLogPrice(int freeCount, int capacity) {
-        double scarcity = Math.max(0, 1 - freeCount / (K.reserve * capacity));
-        return Math.log(K.minPrice) + scarcity * Math.log(K.maxPrice / K.minPrice);
+        double scarcity = Math.max(0, 1 - freeCount / (RESERVE_SHARE * capacity));
+        return Math.log(MIN_PRICE) + scarcity * Math.log(MAX_PRICE / MIN_PRICE);
     }
 }

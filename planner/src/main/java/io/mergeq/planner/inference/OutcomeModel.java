@@ -5,7 +5,6 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.PendingChange;
-import io.mergeq.planner.K;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +38,19 @@ public final class OutcomeModel {
     /** Groups that share causes update each other for at most this many passes per round. */
     private static final int MAX_PROPAGATION_PASSES = 3;
 
+    // A conflict takes two changes, so its prior mixes the mean defect probability with the change's own.
+    private static final double CONFLICT_MEAN_WEIGHT = 0.48;
+    private static final double CONFLICT_OWN_WEIGHT = 0.37;
+
+    /** A failed build might have named another broken target of its head instead, so those become this much less likely. */
+    private static final double UNNAMED_TARGET_FACTOR = 0.75;
+
+    /** The share of flakes that repeat on the same target, however many targets the head has. */
+    private static final double REPEATED_FLAKE_SHARE = 0.04;
+
+    /** A failure joins a group whose causes hold at least this share of the probability of its own causes. */
+    private static final double MIN_GROUP_SHARE = 0.1;
+
     private final FailurePriors priors;
     private final Map<ChangeId, ChangeBelief> beliefs = new HashMap<>();
     private final TargetIndex targetIndex = new TargetIndex();
@@ -61,9 +73,9 @@ public final class OutcomeModel {
         double defectProbability = priors.getDefectProbability(spec);
         double conflictProbability = partnerCount == 0
                 ? 0
-                : K.conflictScale
-                        * priors.getConflictShare()
-                        * (K.conflictMix * priors.getMeanDefectProbability() + (1 - K.conflictMix) * defectProbability);
+                : priors.getConflictShare()
+                        * (CONFLICT_MEAN_WEIGHT * priors.getMeanDefectProbability()
+                                + CONFLICT_OWN_WEIGHT * defectProbability);
         belief.addCause(new Cause(
                 belief,
                 Cause.Kind.DEFECT,
@@ -119,9 +131,6 @@ public final class OutcomeModel {
         BuildTree tree = createTree(build);
         head.dormantPrerequisites.removeIf(cause -> cause.isActiveIn(tree));
         forEachChangeInTree(head, tree, (change, exercisedTargets) -> {
-            if (K.useShared == 0 && change != head) {
-                return;
-            }
             for (Cause cause : change.causes) {
                 if (cause.isActiveIn(tree)) {
                     cause.clearTargets(exercisedTargets);
@@ -153,15 +162,15 @@ public final class OutcomeModel {
         if (failedTargets.stream().anyMatch(head.spec::listsTarget)) {
             candidates.forEach(cause -> cause.named = true);
         }
-        if (!head.hasFailedBuild && K.masked < 1) {
+        if (!head.hasFailedBuild) {
             head.hasFailedBuild = true;
             head.causes.stream()
                     .filter(cause -> cause.isActiveIn(tree) && !candidates.contains(cause))
-                    .forEach(cause -> cause.scalePrior(K.masked));
+                    .forEach(cause -> cause.scalePrior(UNNAMED_TARGET_FACTOR));
         }
         head.flakeProbability = priors.getFlakeProbability(head.spec);
         double flakeProbability = priors.getFlakeProbability(head.spec, blamedTargets);
-        double repeatProbability = flakeProbability + K.repeatFlake * head.flakeProbability;
+        double repeatProbability = flakeProbability + REPEATED_FLAKE_SHARE * head.flakeProbability;
         FailureGroup group = chooseGroup(candidates, flakeProbability);
         head.repeatFlakeProbability = repeatProbability;
         group.addFailure(head, group.failureMask == 0 ? flakeProbability : repeatProbability, candidates);
@@ -255,7 +264,7 @@ public final class OutcomeModel {
                 }
             }
         }
-        double threshold = K.groupShare * totalProbability;
+        double threshold = MIN_GROUP_SHARE * totalProbability;
         return sharedProbabilities.entrySet().stream()
                 .filter(entry -> entry.getValue() > threshold)
                 .max(Map.Entry.comparingByValue())
