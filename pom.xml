@@ -26,6 +26,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <archive.skip>false</archive.skip>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
@@ -236,6 +237,7 @@
       <id>quick</id>
       <properties>
         <maven.test.skip>true</maven.test.skip>
+        <archive.skip>true</archive.skip>
       </properties>
       <build>
         <directory>${project.basedir}/target/quick</directory>

@@ -2,13 +2,12 @@ package io.mergeq.cli;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.mergeq.api.ApiError;
-import io.mergeq.api.ApiJson;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.Token;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,11 +21,19 @@ import java.util.stream.Stream;
 
 /**
  * Loads the classes that client commands use, so that the launcher script can record them in a class-data archive. The
- * commands run against a server in this process that refuses every request.
+ * commands run against a server in this process that gives a fixed response.
  */
 public final class ClassArchiveTraining {
-    private static final String REFUSAL = ApiJson.formatJson(new ApiError(ErrorCode.NOT_FOUND, "training", null, null));
+    /** Has the fields of each response that the commands print. The client ignores those of other responses. */
+    private static final String RESPONSE = """
+            {"id": "a", "state": "pending", "title": "", "targets": [], "dependencies": [], "pending_count": 1,
+             "changes": [{"id": "a", "state": "pending"}],
+             "builds": [{"id": "b1", "kind": "probe", "state": "running", "failed_targets": [],
+                         "assumes_landed": [], "assumes_not_landed": []}]}
+            """;
+
     private static final List<List<String>> COMMANDS = List.of(
+            List.of("status"),
             List.of("status", "change"),
             List.of("list", "--json"),
             List.of("submit", "--target", "target"),
@@ -37,7 +44,7 @@ public final class ClassArchiveTraining {
     public static void main(String[] unused) throws IOException {
         Path configFile = Files.createTempFile("mergeq-training", ".yaml");
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", ClassArchiveTraining::refuseRequest);
+        server.createContext("/", ClassArchiveTraining::sendResponse);
         server.start();
         try {
             URI url = URI.create("http://"
@@ -46,7 +53,12 @@ public final class ClassArchiveTraining {
             for (List<String> command : COMMANDS) {
                 String[] arguments = Stream.concat(command.stream(), Stream.of("--config=" + configFile))
                         .toArray(String[]::new);
-                Main.createCommandLine(arguments).execute(arguments);
+                int exitStatus = Main.createCommandLine(arguments)
+                        .setOut(new PrintWriter(Writer.nullWriter()))
+                        .execute(arguments);
+                if (exitStatus != ExitStatus.SUCCESS) {
+                    throw new IllegalStateException("command " + command + " exited with status " + exitStatus);
+                }
             }
         } finally {
             server.stop(0);
@@ -54,10 +66,10 @@ public final class ClassArchiveTraining {
         }
     }
 
-    private static void refuseRequest(HttpExchange exchange) throws IOException {
+    private static void sendResponse(HttpExchange exchange) throws IOException {
         try (exchange) {
-            byte[] body = REFUSAL.getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_NOT_FOUND, body.length);
+            byte[] body = RESPONSE.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
             exchange.getResponseBody().write(body);
         }
     }

@@ -45,9 +45,15 @@ final class CommandRegistry {
         // Simulation
         CLASS_NAMES.put("simulate", "simulation.SimulateCommand");
         CLASS_NAMES.put("workload", "simulation.WorkloadCommand");
+
+        CLASS_NAMES.put("completion", "CompletionCommand");
     }
 
     private CommandRegistry() {}
+
+    static boolean isClientCommand(String name) {
+        return CLASS_NAMES.getOrDefault(name, "").startsWith("client.");
+    }
 
     /** Adds the command called {@code name} to {@code root}, or every command if there is none, for help and suggestions. */
     static void addCommands(CommandLine root, String name) {

@@ -2,6 +2,7 @@ package io.mergeq.cli;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +30,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && CommandRegistry.isClientCommand(arguments[0])) {
+            ClientPreloader.startPreloading();
+        }
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
@@ -39,6 +43,7 @@ public final class Main {
         CommandRegistry.addCommands(root, arguments.length == 0 ? "" : arguments[0]);
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setExpandAtFiles(false)
+                .setExecutionStrategy(Main::executeCommand)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)
@@ -46,5 +51,16 @@ public final class Main {
                 .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
                 .setParameterExceptionHandler(errorHandler)
                 .setExecutionExceptionHandler(errorHandler);
+    }
+
+    private static int executeCommand(CommandLine.ParseResult parsed) {
+        // The JVM replaces the bytes that it cannot decode, which would make distinct ids or targets equal.
+        if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+            List<CommandLine> commands = parsed.asCommandLineList();
+            throw new CommandLine.ParameterException(
+                    commands.get(commands.size() - 1),
+                    "an argument is not valid in the locale's encoding; use UTF-8 text and a UTF-8 locale");
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 }

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +34,6 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         abbreviateSynopsis = true)
 public final class SubmitCommand implements Callable<Integer> {
-    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
     private static final int GENERATED_ID_DIGITS = 14;
 
     @Spec
@@ -90,7 +88,6 @@ public final class SubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         SubmitOptionChecks.checkOptions(spec.commandLine().getParseResult());
-        checkArgumentEncoding();
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
         Function<QueueClient, SubmitResponse> submission = createSubmission(changeId);
         QueueClient client = new QueueClient(clientOptions.loadConfig());
@@ -125,16 +122,6 @@ public final class SubmitCommand implements Callable<Integer> {
                 parent,
                 simulation.createSimulation(changeId, targetNames));
         return client -> client.submitChange(request);
-    }
-
-    /** The JVM replaces the bytes of an argument that it cannot decode, which would make distinct ids or targets equal. */
-    private void checkArgumentEncoding() {
-        if (Stream.concat(Stream.of(id, ref, title, author, parent), targets.stream())
-                .anyMatch(text -> text != null && text.contains(REPLACEMENT_CHARACTER))) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    "an argument is not valid in the locale's encoding; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
-        }
     }
 
     private static SubmitResponse submitChange(

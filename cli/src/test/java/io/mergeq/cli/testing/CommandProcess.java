@@ -43,7 +43,7 @@ public final class CommandProcess implements AutoCloseable {
                 .assertSuccess();
     }
 
-    private static CommandProcess startProgram(Map<String, String> environment, String program, Object... arguments) {
+    public static CommandProcess startProgram(Map<String, String> environment, String program, Object... arguments) {
         ProcessBuilder builder = new ProcessBuilder(
                 Stream.concat(Stream.of(program), Arrays.stream(arguments).map(String::valueOf))
                         .toList());

@@ -8,6 +8,7 @@ import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.mergeq.api.ApiJson;
+import io.mergeq.config.ClusterDefinition;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildReport;
@@ -20,6 +21,7 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +29,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A new route needs an entry in {@code io.mergeq.api.openapi.Operations}, and a request in this test. */
 class OpenApiTest {
@@ -35,13 +38,14 @@ class OpenApiTest {
             Set.of("POST /v1/branch-submissions", "GET /v1/builds/{id}/log");
 
     @AutoClose
-    private final ServerFixture server = new ServerFixture();
+    private ServerFixture server;
 
     private final Set<String> testedOperations = new HashSet<>();
     private JsonNode document;
 
     @BeforeEach
-    void readDocument() throws IOException {
+    void readDocument(@TempDir Path directory) throws IOException {
+        server = new ServerFixture(ClusterDefinition.createOnFreePorts(1, 10), directory);
         document =
                 ApiJson.MAPPER.readTree(server.sendAnonymousGet("/openapi.json").body());
         // Clients must tolerate new fields, but this server must send none that it does not describe.

@@ -51,7 +51,12 @@ final class ServerFixture implements AutoCloseable {
     }
 
     ServerFixture(ClusterDefinition cluster) {
-        CoordinatorConfig base = cluster.createCoordinatorConfig(0, Path.of("unused"));
+        this(cluster, Path.of("unused"));
+    }
+
+    /** Only a backup writes to {@code dataDirectory}. */
+    ServerFixture(ClusterDefinition cluster, Path dataDirectory) {
+        CoordinatorConfig base = cluster.createCoordinatorConfig(0, dataDirectory);
         List<User> users = tokens.entrySet().stream()
                 .map(entry -> new User(
                         entry.getKey(),
