@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueAllocator {
     /** The price while slots are plentiful. It sets how many build minutes a lightly loaded queue spends. */
-    static final double MIN_PRICE = 0.125;
+    static final double MIN_PRICE = 0.12;
 
     private static final double MAX_PRICE = 12;
 
