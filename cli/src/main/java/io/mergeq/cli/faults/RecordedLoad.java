@@ -1,5 +1,6 @@
 package io.mergeq.cli.faults;
 
+import io.mergeq.api.QueueSummary;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
@@ -14,7 +15,6 @@ import io.mergeq.simulator.generator.LoadParameter;
 import io.mergeq.simulator.generator.Profile;
 import io.mergeq.simulator.generator.WorkloadGenerator;
 import io.mergeq.simulator.workload.Workload;
-import io.mergeq.simulator.workload.WorkloadChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -31,10 +31,10 @@ import picocli.CommandLine.Option;
 /** Peak load on a cluster, with one {@link PinnedClient} per coordinator. Every client records its history. */
 final class RecordedLoad {
     static final String EVENT_LOG_NAME = "events.jsonl.gz";
-    /** How long the queue may take to become idle after the last submission and the last fault, in workload time. */
-    private static final Duration DRAIN_TIMEOUT = Duration.ofHours(4);
+    /** The workload time in which some change must become final once the faults have ended. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
 
-    private static final Duration MIN_DRAIN_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration MIN_PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
     @Option(
             names = "--seed",
@@ -73,13 +73,7 @@ final class RecordedLoad {
         AtomicReference<ReplayResult> result = new AtomicReference<>();
         AtomicReference<String> latestChange = new AtomicReference<>("none");
         CountDownLatch replayEnded = new CountDownLatch(1);
-        Duration drainTimeout = Collections.max(List.of(MIN_DRAIN_TIMEOUT, DRAIN_TIMEOUT.dividedBy(speedup)));
-        double lastSubmitS = workload.changes().stream()
-                        .mapToDouble(WorkloadChange::submitS)
-                        .max()
-                        .orElse(0)
-                / speedup;
-        long lastSubmitNanos = System.nanoTime() + Math.round(lastSubmitS * 1e9);
+        Duration progressTimeout = Collections.max(List.of(MIN_PROGRESS_TIMEOUT, PROGRESS_TIMEOUT.dividedBy(speedup)));
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startTask(() -> {
                 result.set(new Replay(client, workload, options, warnings).run());
@@ -93,20 +87,26 @@ final class RecordedLoad {
             }
             tasks.startTask(() -> {
                 faults.run();
-                long timeoutNanos = Math.max(0, lastSubmitNanos - System.nanoTime()) + drainTimeout.toNanos();
-                if (!replayEnded.await(timeoutNanos, TimeUnit.NANOSECONDS)) {
-                    EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
-                    throw new CommandException(
-                            ExitStatus.NEGATIVE_RESULT,
-                            "the queue is not idle " + drainTimeout.toSeconds()
-                                    + " s after the last submission and fault");
+                long finalCount = countFinalChanges(client);
+                while (!replayEnded.await(progressTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
+                    long previousCount = finalCount;
+                    finalCount = countFinalChanges(client);
+                    if (finalCount == previousCount) {
+                        EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
+                        throw new CommandException(ExitStatus.NEGATIVE_RESULT, "no change became final in " + progressTimeout.toSeconds() + " s");
+                    }
                 }
             });
             tasks.awaitTasks();
         }
         // After a timeout, the check of the saved log reports the changes and slots that remain.
-        Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), drainTimeout);
+        Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), progressTimeout);
         EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
         return Objects.requireNonNull(result.get());
+    }
+
+    private static long countFinalChanges(QueueClient client) {
+        QueueSummary queue = client.getQueueSummary();
+        return queue.landedCount() + queue.failedCount() + queue.cancelledCount();
     }
 }
