@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FailoverTransportTest {
     private static final String SUCCESS_BODY = "{\"id\":\"a\",\"added_in_later_version\":1}";
@@ -43,6 +44,7 @@ class FailoverTransportTest {
                 LONG_TIMEOUT,
                 startPausedServer(),
                 startFailingServer(ErrorCode.UNAVAILABLE),
+                startFailingServer(ErrorCode.INTERNAL),
                 startServer(502, "<html>", Duration.ZERO),
                 startServer(200, SUCCESS_BODY, Duration.ZERO));
         assertThat(transport.sendRequest(REQUEST, SubmitResponse.class).id()).isEqualTo("a");
@@ -72,6 +74,15 @@ class FailoverTransportTest {
         assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
                 .isInstanceOf(ApiException.class)
                 .hasMessage("CONFLICTING_CONTENT");
+    }
+
+    @Test
+    @Timeout(30)
+    void throwsInternalErrorOfEveryCoordinatorWithoutRetrying() throws IOException {
+        FailoverTransport transport = createTransport(
+                LONG_TIMEOUT, startFailingServer(ErrorCode.INTERNAL), startFailingServer(ErrorCode.INTERNAL));
+        assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
+                .hasMessage("INTERNAL");
     }
 
     @Test

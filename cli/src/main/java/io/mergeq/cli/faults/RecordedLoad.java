@@ -93,7 +93,9 @@ final class RecordedLoad {
                     finalCount = countFinalChanges(client);
                     if (finalCount == previousCount) {
                         EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
-                        throw new CommandException(ExitStatus.NEGATIVE_RESULT, "no change became final in " + progressTimeout.toSeconds() + " s");
+                        throw new CommandException(
+                                ExitStatus.NEGATIVE_RESULT,
+                                "no change became final in " + progressTimeout.toSeconds() + " s");
                     }
                 }
             });

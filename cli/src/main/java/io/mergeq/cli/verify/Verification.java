@@ -3,6 +3,7 @@ package io.mergeq.cli.verify;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.Table;
+import io.mergeq.simulator.check.CheckReport;
 import io.mergeq.simulator.check.Promise;
 import io.mergeq.simulator.check.Violation;
 import java.io.PrintWriter;
@@ -20,11 +21,8 @@ public record Verification(long eventCount, List<CheckResult> checks) {
 
     /** Runs every check. {@code toleranceMs} is the largest difference between the clocks that wrote the records. */
     public static Verification checkRecords(RunRecords records, long toleranceMs) {
-        List<CheckResult> checks = new ArrayList<>();
-        records.logReport()
-                .promises()
-                .forEach(promise ->
-                        checks.add(createLogResult(promise, records.logReport().violation())));
+        List<CheckResult> checks =
+                new ArrayList<>(fromLogReport(records.logReport()).checks());
         if (!records.hasEnded()) {
             checks.add(new CheckResult(
                     "end",
@@ -41,6 +39,14 @@ public record Verification(long eventCount, List<CheckResult> checks) {
         checks.add(runCheck("P6", "workers", workers::checkStarts));
         checks.sort(Comparator.comparing(CheckResult::promise));
         return new Verification(records.logReport().eventCount(), checks);
+    }
+
+    static Verification fromLogReport(CheckReport report) {
+        return new Verification(
+                report.eventCount(),
+                report.promises().stream()
+                        .map(promise -> createLogResult(promise, report.violation()))
+                        .toList());
     }
 
     public Verification withChecks(List<CheckResult> results) {

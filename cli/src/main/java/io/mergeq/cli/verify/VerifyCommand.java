@@ -7,6 +7,8 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.simulator.check.HistoryChecker;
+import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Parameters;
         description = "Check the records of clients, workers and coordinators against the promises.",
         sortOptions = false)
 public final class VerifyCommand implements Callable<Integer> {
+    private static final double MIN_WORKLOAD_TOLERANCE_S = 30;
+
     @Parameters(
             paramLabel = "PATH",
             description = "Record files, or directories to search for them. Default: the local cluster's directory.")
@@ -54,6 +58,12 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "The largest difference between the machines' clocks. Default: ${DEFAULT-VALUE}.")
     private int toleranceMs = Verification.DEFAULT_TOLERANCE_MS;
 
+    @Option(
+            names = "--workload",
+            paramLabel = "FILE",
+            description = "Instead, check the --events file of 'simulate' or 'replay' in PATH against this workload.")
+    private @Nullable Path workloadFile;
+
     @Option(names = "--strict", description = "Also exit with 1 if records are missing for a check.")
     private boolean strict;
 
@@ -62,6 +72,31 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Verification verification = workloadFile == null ? verifyCluster() : verifyWorkloadLog(workloadFile);
+        if (output.isJson()) {
+            output.printJson(verification);
+        } else {
+            verification.printTable(output.getWriter());
+        }
+        verification.rejectStatus(CheckResult.Status.VIOLATED);
+        if (strict) {
+            verification.rejectStatus(CheckResult.Status.UNCHECKED);
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private Verification verifyWorkloadLog(Path workload) {
+        if (paths.size() != 1) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, "--workload requires one event log as PATH, got " + paths);
+        }
+        HistoryChecker checker = HistoryChecker.forReplay(
+                WorkloadFile.readWorkload(workload), Math.max(MIN_WORKLOAD_TOLERANCE_S, toleranceMs / 1000.0));
+        EventSource.fromFile(paths.get(0)).readEntries(checker::checkEntry);
+        return Verification.fromLogReport(checker.finishCheck());
+    }
+
+    private Verification verifyCluster() throws IOException {
         List<Path> roots = new ArrayList<>(dataDirectories);
         roots.addAll(paths);
         Path localDirectory = ClientOptions.getDefaultClusterDirectory();
@@ -76,17 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (savedEventsFile != null) {
             events.saveEntries(Files.createFile(savedEventsFile));
         }
-        Verification verification = Verification.checkRecords(RunRecords.readRecords(files, events), toleranceMs);
-        if (output.isJson()) {
-            output.printJson(verification);
-        } else {
-            verification.printTable(output.getWriter());
-        }
-        verification.rejectStatus(CheckResult.Status.VIOLATED);
-        if (strict) {
-            verification.rejectStatus(CheckResult.Status.UNCHECKED);
-        }
-        return ExitStatus.SUCCESS;
+        return Verification.checkRecords(RunRecords.readRecords(files, events), toleranceMs);
     }
 
     private EventSource selectEventSource(List<Path> eventLogs, List<Path> roots) {
@@ -94,6 +119,7 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, "PATH must hold the event log of one cluster, but has " + eventLogs);
         } else if (configFile == null && eventLogs.size() == 1) {
+            output.getErrorWriter().println("Reading the saved event log " + eventLogs.get(0));
             return EventSource.fromFile(eventLogs.get(0));
         }
         ClientConfig config = Optional.ofNullable(configFile)

@@ -162,6 +162,20 @@ class VerifyCommandTest {
                 .contains("w2/activity.jsonl:2: build is required");
     }
 
+    @Test
+    void checksSimulationLogAgainstItsWorkload() throws IOException {
+        Path workload = directory.resolve("peak.jsonl");
+        Path events = directory.resolve("events.jsonl");
+        InProcessCommands.runCommand("workload", "generate", "peak", "--hours=0.05", "--output", workload)
+                .assertSuccess();
+        InProcessCommands.runCommand("simulate", workload, "--events", events).assertSuccess();
+        InProcessCommands.runCommand("verify", events, "--workload", workload).assertSuccess();
+
+        Files.writeString(events, Files.readString(events).replaceFirst("\"passed\"", "\"failed\""));
+        InProcessCommands.runCommand("verify", events, "--workload", workload)
+                .assertExitStatus(ExitStatus.NEGATIVE_RESULT);
+    }
+
     private CommandResult runVerify(String... flags) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("verify", "--json", directory.toString()), Stream.of(flags))

@@ -91,6 +91,21 @@ class HttpServerTest {
     }
 
     @Test
+    void endsLongPollsWithRetryableErrorWhenStopping() {
+        List<CompletableFuture<HttpResponse<String>>> polls = Stream.generate(
+                        () -> server.startGet("/v1/events?cursor=1&wait_ms=25000"))
+                .limit(20)
+                .toList();
+        await().atMost(Duration.ofSeconds(60)).until(() -> server.service.readCount.get() >= polls.size());
+
+        server.close();
+
+        assertThat(polls)
+                .noneMatch(poll -> poll.handle((response, failure) -> failure == null && response.statusCode() == 500)
+                        .join());
+    }
+
+    @Test
     void servesTls(@TempDir Path directory) throws IOException {
         ClusterDefinition secureCluster =
                 ClusterDefinition.createOnFreePorts(1, 7).withTls(directory);
