@@ -9,6 +9,8 @@ import java.util.List;
 final class ClockSynchronizer {
     private static final long MIN_RETRY_DELAY_MS = 50;
     private static final long MAX_RETRY_DELAY_MS = 1_000;
+    private static final long MAX_CLOCK_DIFFERENCE_MS = 1_000;
+    private static final long REMAINING_PEERS_TIMEOUT_MS = 1_000;
 
     private final EventLoop loop;
     private final QueueClock clock;
@@ -19,8 +21,12 @@ final class ClockSynchronizer {
     private final List<Long> offsetsMs = new ArrayList<>();
 
     private boolean stopped;
+    private boolean reported;
 
-    /** Creates a synchronizer that calls {@code onSynchronized} once, when a majority has answered. */
+    /**
+     * Creates a synchronizer that calls {@code onSynchronized} once, when a majority has answered. If their clocks
+     * disagree, it first waits briefly for the other peers.
+     */
     ClockSynchronizer(EventLoop loop, QueueClock clock, List<PeerService> peers, Runnable onSynchronized) {
         this.loop = loop;
         this.clock = clock;
@@ -53,7 +59,18 @@ final class ClockSynchronizer {
             return;
         }
         clock.observeTime(loop.getNowMs() + offsetsMs.get(majorityCount - 1));
-        if (offsetsMs.size() == majorityCount) {
+        boolean clocksAgree = offsetsMs.get(0) - offsetsMs.get(majorityCount - 1) <= MAX_CLOCK_DIFFERENCE_MS;
+        if (clocksAgree || offsetsMs.size() > peers.size()) {
+            reportSynchronized();
+        } else {
+            // The slowest clock of this majority may be the only wrong one.
+            loop.scheduleTask(REMAINING_PEERS_TIMEOUT_MS, this::reportSynchronized);
+        }
+    }
+
+    private void reportSynchronized() {
+        if (!stopped && !reported) {
+            reported = true;
             onSynchronized.run();
         }
     }

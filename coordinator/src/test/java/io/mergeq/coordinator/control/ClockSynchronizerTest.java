@@ -1,0 +1,61 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.protocol.loop.VirtualEventLoop;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClockSynchronizerTest {
+    private static final long CORRECT_TIME_MS = 10_000_000;
+    private static final long HOUR_MS = 3_600_000;
+
+    private final VirtualEventLoop loop = new VirtualEventLoop();
+    private final QueueClock clock =
+            new QueueClock(loop, () -> Instant.ofEpochMilli(CORRECT_TIME_MS + loop.getNowMs()));
+    private final CompletableFuture<Long> lastPeerTime = new CompletableFuture<>();
+    private final List<Long> synchronizedTimesMs = new ArrayList<>();
+
+    @Test
+    void needsOnlyMajorityWhenClocksAgree() {
+        startSynchronizer(CORRECT_TIME_MS);
+
+        assertThat(synchronizedTimesMs).containsExactly(CORRECT_TIME_MS);
+    }
+
+    @Test
+    void ignoresSlowClockThatAnswersFirst() {
+        startSynchronizer(CORRECT_TIME_MS - HOUR_MS);
+        lastPeerTime.complete(CORRECT_TIME_MS + HOUR_MS);
+        loop.advanceTime(HOUR_MS);
+
+        assertThat(synchronizedTimesMs).containsExactly(CORRECT_TIME_MS);
+    }
+
+    @Test
+    void stopsWaitingForSilentPeer() {
+        startSynchronizer(CORRECT_TIME_MS - HOUR_MS);
+        loop.advanceTime(2_000);
+
+        assertThat(synchronizedTimesMs).hasSize(1);
+    }
+
+    private void startSynchronizer(long firstPeerTimeMs) {
+        List<PeerService> peers =
+                List.of(createPeer(CompletableFuture.completedFuture(firstPeerTimeMs)), createPeer(lastPeerTime));
+        new ClockSynchronizer(loop, clock, peers, () -> synchronizedTimesMs.add(clock.getNowMs())).start();
+        loop.advanceTime(0);
+    }
+
+    /** Returns a peer that answers every call with {@code wallTimeMs}. */
+    private static PeerService createPeer(CompletableFuture<Long> wallTimeMs) {
+        return (PeerService) Proxy.newProxyInstance(
+                PeerService.class.getClassLoader(),
+                new Class<?>[] {PeerService.class},
+                (proxy, method, arguments) -> wallTimeMs);
+    }
+}
