@@ -26,8 +26,9 @@ public interface EventSource {
         };
     }
 
-    /** Returns the log of a running cluster, up to the time at which reading begins. */
+    /** Returns the log of a running cluster, which counts as busy if any event follows this call. */
     static EventSource fromCluster(QueueClient client) {
+        long initialCursor = client.getQueueSummary().eventCursor();
         return consumer -> {
             QueueSummary queue = client.getQueueSummary();
             for (long cursor = 0; cursor < queue.eventCursor(); ) {
@@ -36,7 +37,7 @@ public interface EventSource {
                 page.events().forEach(consumer);
                 cursor = page.nextCursor();
             }
-            return isIdle(queue);
+            return isIdle(queue) && queue.eventCursor() == initialCursor;
         };
     }
 

@@ -76,7 +76,7 @@ final class WorkerCheck {
                 TreeMultiset.create(Comparator.comparingLong(build -> build.releasedCursor));
         int maxRunningCount = 0;
         for (FundedRun started : fundedRuns) {
-            if (!started.run().isEndKnown()) {
+            if (!isEndKnown(started.run())) {
                 continue;
             }
             running.add(started);
@@ -225,7 +225,12 @@ final class WorkerCheck {
     }
 
     private boolean isRunningAt(BuildRun run, long timeMs) {
-        return run.isEndKnown() && run.endMs() > timeMs + toleranceMs;
+        return isEndKnown(run) && run.endMs() > timeMs + toleranceMs;
+    }
+
+    /** The logs of a busy cluster's workers are read at different times, so a stop may just not have been read. */
+    private boolean isEndKnown(BuildRun run) {
+        return run.isEndKnown() && (records.hasEnded() || run.result() != null);
     }
 
     private boolean isWorkerRecorded(BuildEvents build) {
