@@ -5,6 +5,7 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.FailureReason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +20,7 @@ public final class ChangeApplier {
     public ChangeApplier(Mirror mirror) {
         this.mirror = mirror;
         this.git = mirror.getGit();
-        this.writer = new CommitWriter(git);
+        this.writer = new CommitWriter(mirror);
     }
 
     /**
@@ -50,7 +51,11 @@ public final class ChangeApplier {
         List<String> commits = new ArrayList<>();
         for (int index = 0; index < changes.size(); index++) {
             ChangeId id = changes.get(index).id();
-            GitResult merge = mergeChange(tree, gitChanges.get(index));
+            GitChange change = gitChanges.get(index);
+            // Starting a process dominates the time, so the two that a change needs run concurrently.
+            Future<SquashedMessage> pendingMessage =
+                    GitProcess.startTask(() -> SquashedMessage.readMessage(git, id, change));
+            GitResult merge = mergeChange(tree, change);
             List<String> fields = merge.splitFields();
             if (merge.exitStatus() != 0) {
                 String message = describeConflict(fields.subList(1, fields.size()));
@@ -62,7 +67,7 @@ public final class ChangeApplier {
                 return new ApplyResult(tip, commits, new ApplyResult.Failure(id, FailureReason.EMPTY_DIFF, message));
             }
             tree = fields.get(0);
-            SquashedMessage message = SquashedMessage.readMessage(git, id, gitChanges.get(index));
+            SquashedMessage message = GitProcess.awaitTask(pendingMessage);
             tip = writer.writeCommit(tree, List.of(tip), message.author(), commitTimeS, message.text());
             commits.add(tip);
         }

@@ -1,15 +1,29 @@
 package io.mergeq.git;
 
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Writes commit objects whose ids depend on the arguments alone. */
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+
+/**
+ * Writes commit objects whose ids depend on the arguments alone. It writes loose objects itself, because starting
+ * {@code git hash-object} costs as much as a merge.
+ */
 public final class CommitWriter {
     private static final String QUEUE_IDENTITY = "mergeq <mergeq@localhost> ";
 
-    private final Git git;
+    private final Path objectDirectory;
 
-    public CommitWriter(Git git) {
-        this.git = git;
+    public CommitWriter(Mirror mirror) {
+        this.objectDirectory = mirror.getDirectory().resolve("objects");
     }
 
     /** Writes a commit whose author is the queue, at time 0. */
@@ -24,8 +38,22 @@ public final class CommitWriter {
         parents.forEach(parent -> text.append("parent ").append(parent).append('\n'));
         text.append("author ").append(author).append("\ncommitter ").append(formatQueueIdentity(commitTimeS));
         text.append("\n\n").append(message);
-        return git.runWithInput(text.toString(), "hash-object", "-t", "commit", "-w", "--stdin")
-                .getFirstLine();
+        try {
+            return writeLooseObject(("commit " + text.toString().getBytes(UTF_8).length + "\0" + text).getBytes(UTF_8));
+        } catch (IOException | NoSuchAlgorithmException e) {
+            throw new GitException("cannot write a commit to " + objectDirectory + ": " + e);
+        }
+    }
+
+    private String writeLooseObject(byte[] object) throws IOException, NoSuchAlgorithmException {
+        String id = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-1").digest(object));
+        Path temporaryFile = Files.createTempFile(objectDirectory, "tmp_obj_", "");
+        try (OutputStream stream = new DeflaterOutputStream(Files.newOutputStream(temporaryFile))) {
+            stream.write(object);
+        }
+        Path directory = Files.createDirectories(objectDirectory.resolve(id.substring(0, 2)));
+        Files.move(temporaryFile, directory.resolve(id.substring(2)), StandardCopyOption.ATOMIC_MOVE);
+        return id;
     }
 
     private static String formatQueueIdentity(long timeS) {

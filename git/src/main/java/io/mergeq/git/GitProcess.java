@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -61,6 +62,23 @@ final class GitProcess {
             if (process.isAlive()) {
                 terminateProcessTree(process);
             }
+        }
+    }
+
+    /** Runs {@code task}, which runs git commands, on another thread. */
+    static <T> Future<T> startTask(Callable<T> task) {
+        return STREAM_THREADS.submit(task);
+    }
+
+    static <T> T awaitTask(Future<T> task) throws GitException {
+        try {
+            return task.get();
+        } catch (ExecutionException e) {
+            throw new GitException(String.valueOf(e.getCause()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            task.cancel(true);
+            throw new GitException("git was interrupted");
         }
     }
 

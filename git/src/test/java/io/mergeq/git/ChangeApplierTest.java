@@ -55,6 +55,7 @@ class ChangeApplierTest {
         GitChange change = new GitChange("--梧桐 'branch'", remote.commitAndPush("branch", message), List.of(base));
         String commit = applyChange(change);
 
+        mirror.getGit().runCommand("fsck", "--strict");
         assertThat(GitChange.fromPayload(change.toPayload())).isEqualTo(change);
         assertThat(formatCommit(commit, "%B")).isEqualTo(message + "\nMergeq-Change-Id: c1");
         assertThat(formatCommit(commit, "%an <%ae> %aI"))

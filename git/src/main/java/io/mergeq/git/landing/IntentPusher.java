@@ -89,7 +89,7 @@ public final class IntentPusher {
 
     private String writeFence(LandingIntent intent, String outcome) throws GitException {
         String emptyTree = mirror.getGit().runCommand("mktree").getFirstLine();
-        return new CommitWriter(mirror.getGit())
+        return new CommitWriter(mirror)
                 .writeInternalCommit(emptyTree, List.of(), "Intent " + intent.id() + " " + outcome + "\n");
     }
 }

@@ -9,7 +9,6 @@ import io.mergeq.core.Command;
 import io.mergeq.core.FailureReason;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.Verdict;
-import io.mergeq.git.CommitWriter;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.testing.TestRemote;
@@ -133,7 +132,16 @@ class BranchSubmissionTest {
         git.runCommand(
                 "update-ref",
                 "refs/heads/unrelated",
-                new CommitWriter(git).writeInternalCommit(tree, List.of(), "root"));
+                git.runCommand(
+                                "-c",
+                                "user.name=Ada",
+                                "-c",
+                                "user.email=ada@example.com",
+                                "commit-tree",
+                                "-m",
+                                "root",
+                                tree)
+                        .getFirstLine());
         git.runCommand("update-ref", "refs/tags/tree", tree);
         remote.createBranch("a", Map.of("a", "1"));
         remote.installHook("pre-receive", "echo no custom refs >&2; exit 1");
