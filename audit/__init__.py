@@ -1,0 +1,1 @@
+"""A black-box audit of mergeq that shares no code with it."""

@@ -1,0 +1,27 @@
+"""Checks a record against the promises."""
+
+from dataclasses import dataclass, field
+
+from audit.checks import budget, controls, dispatch, executions, landing, quorum, reads, repository, verdicts, writes
+from audit.checks.history import History
+from audit.checks.promises import Promise
+from audit.record import Record
+
+MODULES = [budget, controls, dispatch, executions, landing, quorum, reads, repository, verdicts, writes]
+
+
+@dataclass
+class Result:
+    case_count: int = 0
+    violations: list[str] = field(default_factory=list)
+
+
+def check_record(record: Record) -> dict[Promise, Result]:
+    history = History(record)
+    results = {promise: Result() for promise in Promise}
+    for check in (check for module in MODULES for check in module.CHECKS):
+        for promise, is_satisfied, evidence in check(history):
+            results[promise].case_count += 1
+            if not is_satisfied:
+                results[promise].violations.append(str(evidence))
+    return results

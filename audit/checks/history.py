@@ -1,0 +1,80 @@
+"""Indexes a record by change and by build."""
+
+import math
+from collections import defaultdict
+
+from audit.record import Json, Record
+
+FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
+# Stands for an event that never happened: it is later than every other.
+ABSENT: Json = {"cursor": math.inf, "time_s": math.inf, "type": "absent", "result": None}
+# The allowed difference between a worker's time and the wall clock.
+CLOCK_TOLERANCE_S = 0.02
+
+
+class EventIndex(dict[str, Json]):
+    def __missing__(self, key: str) -> Json:
+        return ABSENT
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
+        self.accepted = self._index_events("change", "change_accepted")
+        self.resolved = self._index_events("change", *FINAL_TYPES)
+        self.landed = self._index_events("change", "change_landed")
+        self.funded = self._index_events("build", "build_funded")
+        self.cancel_requested = self._index_events("build", "build_cancel_requested")
+        self.finished = self._index_events("build", "build_finished")
+        self.runs = [run for worker, lines in record.activity.items() for run in list_runs(worker, lines)]
+        self.run_by_build = {run["build"]: run for run in self.runs}
+        self._delivery_times: dict[float, list[float]] = defaultdict(list)
+        for delivery in (delivery for transport in record.deliveries.values() for delivery in transport):
+            self._delivery_times[delivery["cursor"]].append(delivery["time"])
+
+    def _index_events(self, key: str, *types: str) -> EventIndex:
+        index = EventIndex()
+        for event in self.select_events(*types):
+            index.setdefault(event[key], event)
+        return index
+
+    def select_events(self, *types: str) -> list[Json]:
+        return [event for event in self.events if event["type"] in types]
+
+    def select_requests(self, *operations: str) -> list[Json]:
+        return [request for request in self.record.requests if request["operation"] in operations]
+
+    def get_delivery_time(self, event: Json) -> float:
+        """Returns an upper bound of the event's commit time. Its time_s is only a lower bound."""
+        return min(self._delivery_times[event["cursor"]], default=math.inf)
+
+    def get_final_state(self, change: str) -> str:
+        return self.resolved[change]["type"].removeprefix("change_")
+
+    def get_branch_commit(self, change: str) -> Json:
+        return self.record.branch_commits[self.record.changes[change]["branch"]["commit"]]
+
+    def share_target(self, first_change: str, second_change: str) -> bool:
+        first, second = (self.accepted[change]["targets"] for change in (first_change, second_change))
+        return "*" in first or "*" in second or not set(first).isdisjoint(second)
+
+
+def list_runs(worker: str, lines: list[Json]) -> list[Json]:
+    """Extends each build_started line with worker, start, stop, result, and the end that docs/workers.md defines."""
+    runs: list[Json] = []
+    running: dict[str, Json] = {}
+    lease_deadlines: dict[str, float] = defaultdict(float)
+    for line in lines:
+        time_s = line["time_ms"] / 1000
+        if "lease_deadline_ms" in line:
+            lease_deadlines[line["session"]] = max(lease_deadlines[line["session"]], line["lease_deadline_ms"] / 1000)
+        if line["type"] == "build_started":
+            running[line["build"]] = {**line, "worker": worker, "start": time_s, "stop": math.inf, "result": None}
+            runs.append(running[line["build"]])
+        elif line["type"] == "build_stopped" and line["build"] in running:
+            running.pop(line["build"]).update(stop=time_s, result=line["result"])
+        elif line["type"] == "worker_started":
+            while running:
+                running.popitem()[1]["stop"] = time_s
+    return [{**run, "end": min(run["stop"], lease_deadlines[run["session"]])} for run in runs]

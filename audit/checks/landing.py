@@ -1,0 +1,54 @@
+"""P2, from the event log and the workers' activity logs."""
+
+from audit.checks.history import History
+from audit.checks.promises import Cases, Promise
+from audit.record import Json
+
+
+def is_supported_by_build(history: History, landing: Json) -> bool:
+    funding, finish = history.funded[landing.get("build", "")], history.finished[landing.get("build", "")]
+    return (
+        funding.get("head") == landing["change"]
+        and funding["kind"] in ("speculative", "hedge")
+        and finish["result"] == "passed"
+        and finish["cursor"] < landing["cursor"]
+        and all(history.landed[change]["cursor"] < landing["cursor"] for change in funding["assumes_landed"])
+        and all(history.landed[change]["cursor"] > landing["cursor"] for change in funding["assumes_not_landed"])
+    )
+
+
+def check_landing_rule(history: History) -> Cases:
+    queue: list[str] = []
+    for event in history.events:
+        change = event.get("change", "")
+        if event["type"] in ("change_accepted", "change_released"):
+            queue.append(change)
+        if event["type"] == "change_landed":
+            parent = history.accepted[change].get("parent")
+            is_unblocked = (
+                change in queue
+                and not any(history.share_target(change, other) for other in queue[: queue.index(change)])
+                and (not parent or history.landed[parent]["cursor"] < event["cursor"])
+            )
+            yield Promise.PASSING_BUILD, is_unblocked and is_supported_by_build(history, event), event
+        if event["type"] in ("change_landed", "change_failed", "change_cancelled", "change_held") and change in queue:
+            queue.remove(change)
+
+
+def check_worker_trees(history: History) -> Cases:
+    mainline: list[str] = []
+    for event in history.select_events("change_landed"):
+        change, run = event["change"], history.run_by_build.get(event.get("build"))
+        yield Promise.LINEAR, event["mainline_index"] == len(mainline), event
+        if run and run["result"] == "passed" and run["tree"][-1] == change:
+            funding_cursor = history.funded[run["build"]]["cursor"]
+            landed_since_funding = {other for other in mainline if history.landed[other]["cursor"] > funding_cursor}
+            missing = [other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)]
+            extra = set(run["tree"][:-1]) - set(mainline)
+            yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {event}"
+        else:
+            yield Promise.WORKER_TREE, False, (event, run)
+        mainline.append(change)
+
+
+CHECKS = [check_landing_rule, check_worker_trees]

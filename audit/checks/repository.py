@@ -1,0 +1,47 @@
+"""Compares the git remote with the log and with the files that the build command saw."""
+
+from itertools import pairwise, zip_longest
+
+from audit.checks.history import History
+from audit.checks.promises import Cases, Promise
+
+
+def select_files(paths: list[str], targets: list[str]) -> set[str]:
+    return {path for path in paths if "*" in targets or path.split("/")[0] in targets}
+
+
+def check_mainline(history: History) -> Cases:
+    record = history.record
+    if record.mode != "git":
+        return
+    pushed = [(commit["change"], commit["commit"]) for commit in record.mainline if commit["change"]]
+    landed = [(change, record.changes[change]["verdict"].get("commit")) for change in history.landed]
+    for expected, actual in zip_longest(landed, pushed):
+        yield Promise.PUSHED_ONCE, expected == actual, f"the queue has {expected}, the remote has {actual}"
+    indexes = {commit["commit"]: index for index, commit in enumerate(record.mainline)}
+    for old, new in pairwise(push["commit"] for push in record.pushes):
+        yield Promise.NO_OVERWRITE, 0 <= indexes.get(old, -1) <= indexes.get(new, -1), f"{old} was replaced by {new}"
+    yield Promise.PINS, not record.remaining_pins, record.remaining_pins
+
+
+def check_commits(history: History) -> Cases:
+    executions = {execution["build"]: execution for execution in history.record.executions}
+    for parent, commit in pairwise(history.record.mainline):
+        change = commit["change"]
+        yield Promise.LINEAR, commit["parents"] == [parent["commit"]], (commit["commit"], commit["parents"])
+        if change not in history.landed:
+            continue
+        targets, branch_commit = history.accepted[change]["targets"], history.get_branch_commit(change)
+        changed_files, own_files = set(commit["files"]) ^ set(parent["files"]), set(branch_commit["files"])
+        branch_files = own_files | set(branch_commit["inherited_files"])
+        is_own_diff = own_files <= changed_files <= branch_files <= set(commit["files"])
+        yield Promise.OWN_DIFF, is_own_diff, (change, changed_files, branch_commit)
+        changed_targets = {path.split("/")[0] for path in changed_files}
+        yield Promise.TARGETS, changed_targets <= set(targets) or "*" in targets, (change, changed_targets, targets)
+        execution = executions.get(history.landed[change].get("build"), {"files": [], "exit_status": None})
+        difference = select_files(execution["files"], targets) ^ select_files(commit["files"], targets)
+        evidence = f"{change}: exit status {execution['exit_status']}, differing files {difference}"
+        yield Promise.TESTED_FILES, execution["exit_status"] == 0 and not difference, evidence
+
+
+CHECKS = [check_mainline, check_commits]

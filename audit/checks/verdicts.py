@@ -1,0 +1,83 @@
+"""Compares final states with the defects that the audit submitted."""
+
+from collections import Counter
+
+from audit.checks.history import FINAL_TYPES, History
+from audit.checks.promises import Cases, Promise
+from audit.record import Json
+
+
+class GroundTruth:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._simulations = {
+            request["subject"]: request["body"].get("simulation", {}) for request in history.select_requests("submit")
+        }
+
+    def is_known(self, change: str) -> bool:
+        """Is false for a change from the command line, which draws its own defect."""
+        return change in self._simulations
+
+    def can_flake(self, change: str) -> bool:
+        return "flake_probability" in self._simulations[change]
+
+    def list_failure_reasons(self, verdict: Json) -> set[str]:
+        """Returns the reasons for which the change cannot land at the time of its verdict."""
+        history, change = self._history, verdict["change"]
+        landed = {other for other, event in history.landed.items() if event["cursor"] < verdict["cursor"]}
+        if history.record.mode != "git":
+            defects = self._simulations[change].get("defects", [])
+            return {"build_failed" for defect in defects if "with" not in defect or defect["with"] in landed}
+        commit = history.get_branch_commit(change)
+        landed_files = {path for other in landed for path in history.get_branch_commit(other)["files"]}
+        if set(commit["files"]) <= landed_files:
+            return {"empty_diff"}
+        reasons = {"merge_conflict" for path in commit["files"] if path in landed_files}
+        landed_suffixes = {path.split(".")[-1] for path in landed_files}
+        for suffix in (path.split(".")[-1] for path in self._list_own_files(change)):
+            if suffix == "defect" or (suffix.startswith("pair-") and suffix in landed_suffixes):
+                reasons.add("build_failed")
+            elif suffix == "rejected":
+                reasons.add("push_rejected")
+        return reasons
+
+    def _list_own_files(self, change: str) -> list[str]:
+        commit = self._history.get_branch_commit(change)
+        return commit["files"] + ([] if "parent" in self._history.accepted[change] else commit["inherited_files"])
+
+
+def is_failure_justified(history: History, truth: GroundTruth, event: Json) -> bool:
+    change, reason = event["change"], event["reason"]
+    if reason == "parent_not_landed":
+        parent = history.accepted[change].get("parent", "")
+        return history.resolved[parent]["cursor"] < event["cursor"] and parent not in history.landed
+    if reason == "build_failed":
+        results = [finish["result"] for finish in history.finished.values() if finish.get("head") == change]
+        if results.count("failed") < 2:
+            return False
+        if not truth.is_known(change) or truth.can_flake(change):
+            return True
+    return truth.is_known(change) and reason in truth.list_failure_reasons(event)
+
+
+def check_verdicts(history: History) -> Cases:
+    truth = GroundTruth(history)
+    for change, event in history.landed.items():
+        if truth.is_known(change):
+            yield Promise.NO_DEFECT, not truth.list_failure_reasons(event), event
+    for event in history.select_events("change_failed"):
+        yield Promise.JUSTIFIED_FAILURE, is_failure_justified(history, truth, event), event
+
+
+def check_final_states(history: History) -> Cases:
+    accepted = Counter(event["change"] for event in history.select_events("change_accepted"))
+    resolved = Counter(event["change"] for event in history.select_events(*FINAL_TYPES))
+    for change in {*accepted, *resolved, *history.record.changes}:
+        state = history.record.changes.get(change, {}).get("state")
+        is_final_once = accepted[change] == resolved[change] == 1 and state == history.get_final_state(change)
+        evidence = f"{change}: {accepted[change]} acceptances, {resolved[change]} verdicts, listed as {state}"
+        yield Promise.ONE_FINAL_STATE, is_final_once, evidence
+    yield Promise.LIVENESS, not history.record.liveness_errors, history.record.liveness_errors
+
+
+CHECKS = [check_verdicts, check_final_states]

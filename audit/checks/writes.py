@@ -1,0 +1,53 @@
+"""Compares the responses to submissions and cancellations with their effects."""
+
+from audit.checks.history import History
+from audit.checks.promises import Cases, Promise
+
+
+def check_submissions(history: History) -> Cases:
+    acknowledgement_times: dict[str, float] = {}
+    for request in history.select_requests("submit"):
+        change, status = request["subject"], request["status"]
+        if status == 200:
+            yield Promise.DURABLE, request["response"]["id"] in history.accepted, request
+            acknowledgement_times.setdefault(request["response"]["id"], request["end"])
+        is_repeat = acknowledgement_times.get(change, request["end"]) < request["start"]
+        if change in history.record.changes and (status in (200, 409) or (is_repeat and status in (400, 404))):
+            stored_title = history.record.changes[change]["title"]
+            expected_status = 200 if request["body"].get("title", stored_title) == stored_title else 409
+            yield Promise.IDEMPOTENT, status == expected_status, request
+
+
+def check_cancellations(history: History) -> Cases:
+    intent_members = {change for event in history.select_events("landing_begun") for change in event["changes"]}
+    requested = set()
+    for request in history.select_requests("cancel"):
+        change, code = request["subject"], request["response"].get("code")
+        requested.add(change)
+        if code in (None, "change_final"):
+            yield Promise.CANCEL, (history.get_final_state(change) == "cancelled") == (code is None), request
+        elif code == "change_landing":
+            yield Promise.CANCEL, change in intent_members, request
+
+    previous_by_ref: dict[str, str] = {}
+    for change, acceptance in history.accepted.items():
+        if branch := history.record.changes.get(change, {}).get("branch"):
+            previous = previous_by_ref.get(branch["ref"])
+            if previous and history.resolved[previous]["time_s"] >= acceptance["time_s"]:
+                requested.add(previous)
+                is_superseded = history.resolved[previous]["time_s"] == acceptance["time_s"]
+                yield Promise.SUPERSESSION, is_superseded or previous in intent_members, (previous, acceptance)
+            previous_by_ref[branch["ref"]] = change
+    for event in history.select_events("change_cancelled"):
+        yield Promise.REQUESTED_CANCEL, event["change"] in requested, event
+
+
+def check_errors(history: History) -> Cases:
+    for request in history.record.requests:
+        if request["operation"] == "forbidden" and request["status"]:
+            yield Promise.ACCESS, request["status"] != 200, request
+        if request["status"] >= 429:
+            yield Promise.ERRORS, request["status"] != 500 and "retry_after_ms" in request["response"], request
+
+
+CHECKS = [check_submissions, check_cancellations, check_errors]

@@ -1,0 +1,53 @@
+"""Submitters of simulated changes."""
+
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from audit.driver.common_load import cancel_change, choose_targets, create_id
+from audit.driver.context import Context
+from audit.record import Json
+
+TARGETS = [f"t{index}" for index in range(300)]
+
+
+def create_submission(random: Random, previous: Json | None) -> Json:
+    targets = choose_targets(random, TARGETS)
+    simulation: Json = {"duration_s": 14 if random.random() < 0.02 else round(random.uniform(0.2, 1.5), 2)}
+    body = {"id": create_id(random), "title": "original", "targets": targets, "simulation": simulation}
+    kind = random.choices(["plain", "defect", "flake", "stack", "conflict"], [65, 8, 5, 15, 7])[0]
+    if kind == "defect":
+        simulation["defects"] = [{"target": targets[0]}]
+    elif kind == "flake":
+        simulation["flake_probability"] = 0.3
+    elif kind != "plain" and previous:
+        body["targets"] = sorted({*targets, previous["targets"][0]})
+        if kind == "stack":
+            body["parent"] = previous["id"]
+        else:
+            simulation["defects"] = [{"target": previous["targets"][0], "with": previous["id"]}]
+    return body
+
+
+def submit_simulated_changes(context: Context, random: Random) -> None:
+    def submit_change(submission: Json) -> None:
+        context.client.send_with_retries("submit", "/v1/changes", submission, submission["id"])
+
+    body = None
+    with ThreadPoolExecutor(3) as executor:
+        while not context.load_ended.wait(random.uniform(0, 1.2)):
+            body = create_submission(random, body)
+            # Concurrent requests with one id go to different coordinators.
+            variants = [body, {**body, "title": "other"}, {**body, "targets": body["targets"][::-1]}]
+            list(executor.map(submit_change, random.sample(variants, 3) if random.random() < 0.2 else [body]))
+            if random.random() < 0.15:
+                cancel_change(context, body["id"], min(2, body["simulation"]["duration_s"]) + random.uniform(-0.1, 0.1))
+
+
+def submit_with_command_line(context: Context, random: Random) -> None:
+    while not context.load_ended.wait(1):
+        change = create_id(random, "cli")
+        result = context.cluster.run_command(
+            *("submit", "--config", context.cluster.directory / "client.yaml", "--id", change, "--wait"),
+            *("--targets", "cli", "--duration", 1, "--failure-probability", 0.3),
+        )
+        context.record.exit_statuses[change] = result.returncode

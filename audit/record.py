@@ -1,0 +1,54 @@
+"""The evidence of one run. Times are seconds since the Unix epoch."""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass
+class Record:
+    mode: str
+    # One entry per HTTP attempt: operation, subject, body, node, start, end, status (0 without a response), response.
+    requests: list[Json] = field(default_factory=list)
+    # The exit status of `mergeq submit --wait`, by change id.
+    exit_statuses: dict[str, int] = field(default_factory=dict)
+    # name, scope ("coordinators", "workers" or "remote"), start, end.
+    faults: list[Json] = field(default_factory=list)
+    # start and end of each interval in which a majority was certainly paused or dead.
+    quorum_losses: list[Json] = field(default_factory=list)
+    # worker, start and end of each interval in which a worker was paused or dead.
+    worker_outages: list[Json] = field(default_factory=list)
+    # Nodes that exited without a signal from the audit, and waits that timed out.
+    liveness_errors: list[str] = field(default_factory=list)
+    # Each coordinator's event log after the run.
+    event_logs: list[list[Json]] = field(default_factory=list)
+    # cursor, event and time of each event received during the run, by transport.
+    deliveries: dict[str, list[Json]] = field(default_factory=dict)
+    # Activity log lines, by worker.
+    activity: dict[str, list[Json]] = field(default_factory=dict)
+    # GET /v1/changes/{id} after the run, for every listed change.
+    changes: dict[str, Json] = field(default_factory=dict)
+    # The paths that a branch commit adds (files) and that its branch ancestors add (inherited_files), by commit id.
+    branch_commits: dict[str, Json] = field(default_factory=dict)
+    # What the build command recorded: build, change, files, has_token, start, end, exit_status.
+    executions: list[Json] = field(default_factory=list)
+    # The remote's mainline, oldest first: commit, parents, change, files.
+    mainline: list[Json] = field(default_factory=list)
+    # The reflog of the remote's mainline: commit, time.
+    pushes: list[Json] = field(default_factory=list)
+    # The refs under refs/mergeq/changes/ after the run.
+    remaining_pins: list[str] = field(default_factory=list)
+
+
+def write_record(record: Record, path: Path) -> None:
+    with gzip.open(path, "wt", encoding="utf-8", compresslevel=1) as file:
+        file.write(json.dumps(vars(record)))
+
+
+def read_record(path: Path) -> Record:
+    with gzip.open(path, "rt", encoding="utf-8") as file:
+        return Record(**json.load(file))
