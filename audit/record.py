@@ -40,7 +40,8 @@ class Record:
     mainline: list[Json] = field(default_factory=list)
     # The reflog of the remote's mainline: commit, time.
     pushes: list[Json] = field(default_factory=list)
-    # The refs under refs/mergeq/changes/ after the run.
+    # The refs that were ever pushed under refs/mergeq/changes/, by commit id, and those that exist after the run.
+    pins: dict[str, list[str]] = field(default_factory=dict)
     remaining_pins: list[str] = field(default_factory=list)
 
 

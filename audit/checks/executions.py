@@ -15,7 +15,8 @@ def check_executions(history: History) -> Cases:
             and execution["end"] <= run["end"] + CLOCK_TOLERANCE_S
         )
         yield Promise.PROCESS_LIFETIME, is_contained, evidence
-        has_change_id = execution["change"] == history.funded[build].get("head", "")
+        funding = history.funded[build]
+        has_change_id = execution["change"] == ("" if funding.get("kind") == "mainline_check" else funding.get("head"))
         yield Promise.ENVIRONMENT, has_change_id and not execution["has_token"], evidence
         if result in ("passed", "failed"):
             yield Promise.EXIT_STATUS, execution["exit_status"] == (0 if result == "passed" else 1), evidence

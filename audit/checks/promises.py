@@ -40,7 +40,7 @@ class Promise(Enum):
     NO_OVERWRITE = "landing: no push removes a commit"
     HOLD = "landing: a held change gets no build"
     SUPERSESSION = "git: a branch's new commit supersedes its pending change"
-    PINS = "git: the pins of final changes are deleted"
+    PINS = "git: a change's commit is pinned, and the pin is deleted once the change is final"
     TARGETS = "targets: a change has the targets of its files"
     PROCESS_LIFETIME = "builds: no process runs before build_started, or after build_stopped or the lease"
     ENVIRONMENT = "builds: the command gets its change's id and no token"

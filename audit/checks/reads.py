@@ -68,7 +68,9 @@ def check_response_content(history: History) -> Cases:
 def check_build_states(history: History) -> Cases:
     for change in history.record.changes.values():
         for build in change["builds"]:
-            yield Promise.BUILD_STATE, build.get("result") == history.finished[build["id"]]["result"], build
+            finish = history.finished[build["id"]]
+            expected_result = finish["result"] if finish["cursor"] < history.resolved[change["id"]]["cursor"] else None
+            yield Promise.BUILD_STATE, (build["state"], build.get("result")) == ("finished", expected_result), build
 
 
 def check_event_logs(history: History) -> Cases:

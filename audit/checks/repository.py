@@ -21,7 +21,11 @@ def check_mainline(history: History) -> Cases:
     indexes = {commit["commit"]: index for index, commit in enumerate(record.mainline)}
     for old, new in pairwise(push["commit"] for push in record.pushes):
         yield Promise.NO_OVERWRITE, 0 <= indexes.get(old, -1) <= indexes.get(new, -1), f"{old} was replaced by {new}"
-    yield Promise.PINS, not record.remaining_pins, record.remaining_pins
+    for change in record.changes.values():
+        # Each interrupted attempt leaves a further pin until that expires. A change that fails at once needs none.
+        pins = set(record.pins.get(change["branch"]["commit"], []))
+        if pins or change["state"] != "failed":
+            yield Promise.PINS, bool(pins - set(record.remaining_pins)), (change["id"], pins)
 
 
 def check_commits(history: History) -> Cases:

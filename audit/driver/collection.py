@@ -11,7 +11,7 @@ from audit.driver.polling import wait_until
 from audit.record import Json
 
 IDLE_TIMEOUT_S = 180
-PIN_TIMEOUT_S = 45
+PIN_TIMEOUT_S = 25
 
 
 def wait_for_idle_queue(context: Context) -> None:
@@ -75,6 +75,7 @@ def collect_git_state(context: Context) -> None:
     record.mainline = remote.read_mainline()
     record.pushes = remote.read_pushes()
     wait_until(lambda: not remote.list_pins(), PIN_TIMEOUT_S)
+    record.pins = remote.read_pushed_pins()
     record.remaining_pins = remote.list_pins()
     paths = sorted((context.directory / "executions").iterdir())
     record.executions = [read_execution(path) for path in paths if path.stat().st_size]

@@ -71,6 +71,13 @@ class Remote:
     def list_pins(self) -> list[str]:
         return self.run_git("for-each-ref", "--format=%(refname)", "refs/mergeq/changes").split()
 
+    def read_pushed_pins(self) -> dict[str, list[str]]:
+        pins: dict[str, list[str]] = {}
+        updates = (self._repository / "ref-updates.log").read_text()
+        for commit, name in re.findall(r"^0+ (\w+) (refs/mergeq/changes/.+)", updates, re.MULTILINE):
+            pins.setdefault(commit, []).append(name)
+        return pins
+
     def read_mainline(self) -> list[Json]:
         commits = []
         for entry in self.run_git("log", "--reverse", "--format=%x00%H %P%n%B", MAINLINE).split("\0")[1:]:

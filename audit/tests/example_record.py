@@ -1,0 +1,110 @@
+"""A small correct record in git mode, with at least one case of every promise.
+
+Change a lands. Change b has a defect and fails. Change c is superseded by d, which is held and then cancelled.
+"""
+
+from copy import deepcopy
+
+from audit.record import Json, Record
+
+REFS = {"a": "a", "b": "b", "c": "c", "d": "c"}
+FILES = {"a": "t/a.source", "b": "t/b.defect", "c": "t/c.source", "d": "t/d.source"}
+STATES = {"a": "landed", "b": "failed", "c": "cancelled", "d": "cancelled"}
+# build, head, kind, assumes_landed, funding time, release time, result
+BUILDS = [
+    ("b1", "a", "speculative", [], 10, 20, "passed"),
+    ("b2", "b", "speculative", ["a"], 11, 30, "failed"),
+    ("b3", "b", "hedge", ["a"], 12, 31, "failed"),
+    ("b4", "c", "speculative", ["a", "b"], 13, 34, "cancelled"),
+]
+
+
+def create_event(time_s: float, event_type: str, **fields: object) -> Json:
+    return {"time_s": time_s, "type": event_type, **fields}
+
+
+def create_request(start: float, operation: str, subject: str, status: int, **response: object) -> Json:
+    request = {"operation": operation, "subject": subject, "body": {}, "status": status, "response": response}
+    return {**request, "start": start, "end": start + 0.5}
+
+
+def create_change_events() -> list[Json]:
+    return [
+        create_event(0, "budget_changed", budget=4),
+        *(create_event(time_s, "change_accepted", change=name, targets=["t"]) for time_s, name in enumerate("abc", 1)),
+        create_event(14, "landing_paused"),
+        create_event(15, "landing_resumed"),
+        create_event(16, "worker_drain_changed", worker="w", drained=True),
+        create_event(21, "landing_begun", commit="m1", changes=["a"]),
+        create_event(22, "change_landed", change="a", build="b1", mainline_index=0),
+        create_event(32, "change_failed", change="b", reason="build_failed"),
+        create_event(32, "build_cancel_requested", build="b4"),
+        create_event(40, "change_cancelled", change="c"),
+        create_event(40, "change_accepted", change="d", targets=["t"]),
+        create_event(41, "change_held", change="d"),
+        create_event(42, "change_cancelled", change="d"),
+    ]
+
+
+def create_requests() -> list[Json]:
+    counts = {"pending_count": 3, "landed_count": 0, "failed_count": 0, "cancelled_count": 0}
+    return [
+        create_request(0, "budget", "4", 200),
+        *(create_request(time_s, "submit", name, 200, id=name) for time_s, name in enumerate("abc", 1)),
+        create_request(5, "read_queue", "", 200, event_cursor=4, **counts),
+        create_request(14, "pause", "", 200),
+        create_request(15, "resume", "", 200),
+        create_request(16, "drain", "w", 200),
+        create_request(42, "cancel", "d", 200, id="d", state="cancelled", sequence=3),
+        create_request(43, "read_change", "a", 200, id="a", state="landed", sequence=0),
+        create_request(44, "forbidden", "", 403),
+        create_request(45, "read_log", "b1", 200, text="audit build b1."),
+        create_request(51, "list", "", 503, retry_after_ms=100),
+    ]
+
+
+def add_builds(record: Record, events: list[Json]) -> None:
+    for build, head, kind, assumed, funded_s, released_s, result in BUILDS:
+        identity = {"build": build, "head": head, "session": "s"}
+        path = {"kind": kind, "assumes_landed": list(assumed), "assumes_not_landed": []}
+        events.append(create_event(funded_s, "build_funded", worker="w", **identity, **path))
+        events.append(create_event(released_s, "build_finished", result=result, **identity))
+        start = {"time_ms": funded_s * 1000 + 100, "tree": [*assumed, head], "lease_deadline_ms": 90_000}
+        stop = {"time_ms": released_s * 1000 - 100, "result": result}
+        record.activity["w"] += [{"type": "build_started", **identity, **start}, {"type": "build_stopped", **identity, **stop}]
+        record.executions.append(
+            {
+                "build": build,
+                "change": head,
+                "files": [FILES[change] for change in (*assumed, head)],
+                "has_token": False,
+                "start": funded_s + 0.2,
+                "end": released_s - 0.2,
+                "exit_status": {"passed": 0, "failed": 1}.get(result),
+            }
+        )
+        record.changes[head]["builds"].append({"id": build, "state": "finished", "result": result})
+
+
+def create_record() -> Record:
+    record = Record("git", requests=create_requests(), activity={"w": []}, quorum_losses=[{"start": 50, "end": 60}])
+    for change, state in STATES.items():
+        branch = {"ref": REFS[change], "commit": change}
+        record.changes[change] = {"id": change, "state": state, "title": "", "branch": branch, "builds": []}
+        record.branch_commits[change] = {"files": [FILES[change]], "inherited_files": []}
+        record.pins[change] = [f"pin-{change}"]
+    record.changes["a"]["verdict"] = {"commit": "m1"}
+    record.mainline = [
+        {"commit": "m0", "parents": [], "change": None, "files": []},
+        {"commit": "m1", "parents": ["m0"], "change": "a", "files": [FILES["a"]]},
+    ]
+    record.pushes = [{"commit": "m0", "time": 0}, {"commit": "m1", "time": 21}]
+    events = create_change_events()
+    add_builds(record, events)
+    events.sort(key=lambda event: event["time_s"])
+    record.event_logs = [events, deepcopy(events)]
+    record.deliveries["stream"] = [
+        {"cursor": cursor, "event": deepcopy(event), "time": event["time_s"] + 0.01}
+        for cursor, event in enumerate(events, 1)
+    ]
+    return record

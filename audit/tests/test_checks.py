@@ -1,0 +1,136 @@
+"""Each check accepts a correct record, and rejects a record that was mutated to violate its promise."""
+
+import unittest
+from collections.abc import Callable
+
+from audit.checks import check_record
+from audit.checks.promises import Promise
+from audit.record import Json, Record
+from audit.tests.example_record import create_event, create_record, create_request
+
+Mutation = Callable[[Record], object]
+
+
+def find_entry(entries: list[Json], **fields: object) -> Json:
+    return next(entry for entry in entries if fields.items() <= entry.items())
+
+
+def edit_event(event_time_s: float, **fields: object) -> Mutation:
+    return lambda record: find_entry(record.event_logs[0], time_s=event_time_s).update(fields)
+
+
+def edit_request(operation: str, /, **fields: object) -> Mutation:
+    return lambda record: find_entry(record.requests, operation=operation).update(fields)
+
+
+def edit_response(operation: str, **fields: object) -> Mutation:
+    return lambda record: find_entry(record.requests, operation=operation)["response"].update(fields)
+
+
+def edit_activity(line_type: str, **fields: object) -> Mutation:
+    return lambda record: find_entry(record.activity["w"], type=line_type).update(fields)
+
+
+def edit_execution(**fields: object) -> Mutation:
+    return lambda record: record.executions[0].update(fields)
+
+
+def insert_event(time_s: float, event_type: str, **fields: object) -> Mutation:
+    def mutate_record(record: Record) -> None:
+        record.event_logs[0].append(create_event(time_s, event_type, **fields))
+        record.event_logs[0].sort(key=lambda event: event["time_s"])
+
+    return mutate_record
+
+
+def fund_build(time_s: float, head: str) -> Mutation:
+    return insert_event(
+        time_s, "build_funded", build="b9", head=head, kind="speculative", assumes_landed=[], assumes_not_landed=[]
+    )
+
+
+def repeat_execution(record: Record) -> None:
+    record.executions.append(record.executions[0])
+
+
+def add_quorum_loss(start: float, end: float) -> Mutation:
+    return lambda record: record.quorum_losses.append({"start": start, "end": end})
+
+
+MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.DURABLE: [edit_response("submit", id="lost")],
+    Promise.ONE_FINAL_STATE: [insert_event(70, "change_cancelled", change="a"), edit_event(42, type="unknown")],
+    Promise.PUSHED_ONCE: [lambda record: record.mainline.append(record.mainline[1]), lambda record: record.mainline.pop()],
+    Promise.PASSING_BUILD: [
+        edit_event(20, result="failed"),
+        edit_event(10, assumes_landed=["b"]),
+        edit_event(10, kind="probe"),
+        insert_event(0.5, "change_accepted", change="unresolved", targets=["t"]),
+    ],
+    Promise.WORKER_TREE: [edit_activity("build_started", tree=["b", "a"]), edit_activity("build_stopped", result="lost")],
+    Promise.TESTED_FILES: [edit_execution(files=[]), edit_execution(exit_status=None)],
+    Promise.NO_DEFECT: [lambda record: record.branch_commits["a"]["files"].append("t/a.defect")],
+    Promise.LINEAR: [edit_event(22, mainline_index=1), lambda record: record.mainline[1]["parents"].append("other")],
+    Promise.LEDGER_BUDGET: [edit_event(0, budget=3)],
+    Promise.WORKER_BUDGET: [repeat_execution],
+    Promise.HOLDS_SLOT: [edit_execution(end=20.1), edit_activity("build_started", time_ms=9_900)],
+    Promise.NO_QUORUM_REQUEST: [add_quorum_loss(4, 6)],
+    Promise.NO_QUORUM_PROGRESS: [add_quorum_loss(20.5, 25)],
+    Promise.REFUTED: [lambda record: find_entry(record.event_logs[0], type="build_cancel_requested").update(time_s=33)],
+    Promise.REFUND: [edit_activity("build_stopped", time_ms=17_000)],
+    Promise.NO_LEAK: [fund_build(14, "a"), insert_event(70, "build_finished", build="b1", result="lost")],
+    Promise.ONE_START: [repeat_execution, edit_activity("build_started", session="other")],
+    Promise.NO_DUPLICATE: [edit_event(12, kind="speculative"), fund_build(25, "b")],
+    Promise.FRESH_READ: [edit_response("read_change", state="pending"), edit_request("read_change", status=404)],
+    Promise.RESPONSE_CONTENT: [
+        edit_response("read_change", state="failed"),
+        edit_response("read_queue", pending_count=2),
+        lambda record: record.exit_statuses.update(b=0),
+    ],
+    Promise.BUILD_STATE: [lambda record: record.changes["c"]["builds"][0].update(state="cancelling")],
+    Promise.IDEMPOTENT: [
+        edit_request("submit", body={"title": "other"}),
+        lambda record: record.requests.append(create_request(70, "submit", "a", 400)),
+    ],
+    Promise.CANCEL: [edit_request("cancel", subject="a"), edit_response("cancel", code="change_landing")],
+    Promise.REQUESTED_CANCEL: [edit_request("cancel", operation="read_change")],
+    Promise.ACCESS: [edit_request("forbidden", status=200)],
+    Promise.ERRORS: [edit_request("list", status=500), edit_request("list", response={})],
+    Promise.SAME_EVENTS: [lambda record: record.event_logs[1].pop(), lambda record: record.deliveries["stream"].pop(3)],
+    Promise.CONTROL_ONCE: [insert_event(70, "landing_paused"), edit_event(16, type="unknown")],
+    Promise.PAUSE: [insert_event(19, "landing_paused")],
+    Promise.DRAIN: [insert_event(9, "worker_drain_changed", worker="w", drained=True)],
+    Promise.JUSTIFIED_FAILURE: [
+        lambda record: record.branch_commits["b"].update(files=["t/b.source"]),
+        edit_event(31, result="lost"),
+        edit_event(32, reason="parent_not_landed"),
+        edit_event(32, reason="merge_conflict"),
+    ],
+    Promise.OWN_DIFF: [lambda record: record.mainline[0]["files"].append("t/reverted.source")],
+    Promise.NO_OVERWRITE: [lambda record: record.pushes.insert(1, {"commit": "overwritten", "time": 5})],
+    Promise.HOLD: [fund_build(41.5, "d")],
+    Promise.SUPERSESSION: [edit_event(40, time_s=40.5)],
+    Promise.PINS: [lambda record: record.remaining_pins.append("pin-a"), lambda record: record.pins.pop("a")],
+    Promise.TARGETS: [edit_event(1, targets=["other"])],
+    Promise.PROCESS_LIFETIME: [edit_execution(end=20), edit_activity("build_stopped", time_ms=19_000)],
+    Promise.ENVIRONMENT: [edit_execution(has_token=True), edit_execution(change="b")],
+    Promise.EXIT_STATUS: [edit_execution(exit_status=1)],
+    Promise.BUILD_LOG: [edit_response("read_log", text="audit build b2.")],
+    Promise.LIVENESS: [lambda record: record.liveness_errors.append("worker-1 exited by itself with status 3")],
+}
+
+
+class CheckRecordTest(unittest.TestCase):
+    def test_correct_record_exercises_and_satisfies_every_promise(self) -> None:
+        for promise, result in check_record(create_record()).items():
+            with self.subTest(promise.name):
+                self.assertGreater(result.case_count, 0)
+                self.assertEqual(result.violations, [])
+
+    def test_mutated_record_violates_its_promise(self) -> None:
+        for promise in Promise:
+            for index, mutate_record in enumerate(MUTATIONS[promise]):
+                with self.subTest(promise.name, mutation_index=index):
+                    record = create_record()
+                    mutate_record(record)
+                    self.assertTrue(check_record(record)[promise].violations)
