@@ -15,6 +15,9 @@ import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.Verdict;
 import java.util.List;
+import java.util.Set;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildState;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the state machine's changes to response bodies. None of its inputs can reach a payload. */
@@ -74,12 +77,16 @@ final class ChangeMapper {
                         .map(dependency -> dependency.getId().value())
                         .toList(),
                 change.getBuildRecords().stream()
-                        .map(ChangeMapper::toBuildDetail)
+                        .map(build -> toBuildDetail(build, build.state()))
                         .toList(),
                 null);
     }
 
-    static ChangeDetail toDetail(ChangeOutcome outcome) {
+    /**
+     * The history stores the builds as they were at the verdict. One that was cancelling then has finished, with a
+     * result that is not stored, unless it is in {@code chargedBuilds}.
+     */
+    static ChangeDetail toDetail(ChangeOutcome outcome, Set<BuildId> chargedBuilds) {
         ChangeSpec spec = outcome.spec();
         return new ChangeDetail(
                 spec.id().value(),
@@ -96,17 +103,17 @@ final class ChangeMapper {
                 outcome.acceptedAtMs(),
                 outcome.resolvedAtMs(),
                 List.of(),
-                outcome.builds().stream().map(ChangeMapper::toBuildDetail).toList(),
+                outcome.builds().stream().map(build -> toBuildDetail(build, chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED)).toList(),
                 toVerdictDetail(outcome.verdict()));
     }
 
-    private static BuildDetail toBuildDetail(BuildRecord build) {
+    private static BuildDetail toBuildDetail(BuildRecord build, BuildState state) {
         BuildSpec spec = build.spec();
         BuildCompletion completion = build.completion();
         return new BuildDetail(
                 spec.id().toString(),
                 spec.kind(),
-                build.state(),
+                state,
                 spec.assumesLanded().stream().map(ChangeId::value).toList(),
                 spec.assumesNotLanded().stream().map(ChangeId::value).toList(),
                 spec.workerName(),

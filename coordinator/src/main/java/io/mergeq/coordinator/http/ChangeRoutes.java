@@ -5,7 +5,12 @@ import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.mergeq.core.Command;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Duration;
@@ -65,7 +70,15 @@ final class ChangeRoutes {
                         Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))
                 .join()
                 .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
-                        .map(change -> ChangeMapper.toDetail(change.outcome())))
+                        .map(change -> ChangeMapper.toDetail(change.outcome(), readChargedBuilds(change.outcome()))))
                 .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "change " + id + " does not exist"));
+    }
+
+    private Set<BuildId> readChargedBuilds(ChangeOutcome outcome) {
+        List<BuildId> unfinishedBuilds = outcome.builds().stream().filter(build -> build.completion() == null).map(build -> build.spec().id()).toList();
+        if (unfinishedBuilds.isEmpty()) {
+            return Set.of();
+        }
+        return service.readState((queue, planner) -> unfinishedBuilds.stream().filter(build -> queue.getLedger().findChargedBuild(build) != null).collect(Collectors.toSet())).join();
     }
 }

@@ -18,6 +18,7 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
+import io.mergeq.core.BuildState;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.SessionId;
@@ -67,6 +68,17 @@ class ReadRoutesTest {
         assertThat(change.builds()).extracting(BuildDetail::result).containsExactly(BuildResult.PASSED);
         assertErrorCode(ErrorCode.CHANGE_FINAL, () -> server.client.cancelChange("a"));
         assertErrorCode(ErrorCode.NOT_FOUND, () -> server.client.getChange("unknown"));
+    }
+
+    @Test
+    void reportsThatABuildFinishedAfterItsChangeBecameFinal() {
+        SessionId session = new SessionId("s");
+        server.service.applyCommand(new Command.OpenSession(session, "worker", 4));
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
+        assertThat(server.client.cancelChange("a").builds()).extracting(BuildDetail::state).containsExactly(BuildState.CANCELLING);
+
+        server.service.applyCommand(new Command.FinishBuild(new BuildId(1), session, BuildReport.of(BuildResult.CANCELLED)));
+        assertThat(server.client.getChange("a").builds()).extracting(BuildDetail::state).containsExactly(BuildState.FINISHED);
     }
 
     @Test
