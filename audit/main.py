@@ -21,7 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="selects the requests and the order of faults (default: 1)")
     parser.add_argument("--mode", choices=MODES, help="default: both, concurrently")
-    parser.add_argument("--seconds", type=int, default=210, help="the duration of the load (default: 210)")
+    parser.add_argument("--seconds", type=int, help="the load's duration (default: 210, or until every fault has run)")
     parser.add_argument("--base-port", type=int, help="the first of 12 consecutive ports (default: free ports)")
     parser.add_argument("--mergeq", type=Path, default=Path(__file__).parent.parent / "mergeq", help="the executable")
     parser.add_argument("--keep", action="store_true", help="keep the records and node logs of a passing run too")

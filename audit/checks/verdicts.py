@@ -46,14 +46,25 @@ class GroundTruth:
         return commit["files"] + ([] if "parent" in self._history.accepted[change] else commit["inherited_files"])
 
 
+def is_failure_confirmed(history: History, event: Json) -> bool:
+    """Requires a failed build of the change, and a second failed build that includes it, before the verdict."""
+    failed_heads = [
+        funding["head"]
+        for build, funding in history.funded.items()
+        if event["change"] in (funding["head"], *funding["assumes_landed"])
+        and history.finished[build]["result"] == "failed"
+        and history.finished[build]["cursor"] < event["cursor"]
+    ]
+    return event["change"] in failed_heads and len(failed_heads) >= 2
+
+
 def is_failure_justified(history: History, truth: GroundTruth, event: Json) -> bool:
     change, reason = event["change"], event["reason"]
     if reason == "parent_not_landed":
         parent = history.accepted[change].get("parent", "")
         return history.resolved[parent]["cursor"] < event["cursor"] and parent not in history.landed
     if reason == "build_failed":
-        results = [finish["result"] for finish in history.finished.values() if finish.get("head") == change]
-        if results.count("failed") < 2:
+        if not is_failure_confirmed(history, event):
             return False
         if not truth.is_known(change) or truth.can_flake(change):
             return True

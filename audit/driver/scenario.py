@@ -27,20 +27,25 @@ from audit.record import Record, write_record
 
 Task = Callable[[Context, Random], None]
 WARMUP_S = 8
+MIN_LOAD_S = 210
+FAULTS_BY_MODE_AND_SCOPE: dict[str, dict[str, Sequence[Task]]] = {
+    "simulated": {"workers": WORKER_FAULTS, "coordinators": COORDINATOR_FAULTS},
+    "git": {"workers": WORKER_FAULTS, "coordinators": COORDINATOR_FAULTS + PUSH_FAULTS, "remote": REMOTE_FAULTS},
+}
 
 
 @dataclass(frozen=True)
 class Options:
     mode: str
     seed: int
-    load_seconds: int
+    load_seconds: int | None
     executable: Path
     directory: Path
     base_port: int | None
 
 
 def inject_faults(scope: str, faults: Sequence[Task], context: Context, random: Random) -> None:
-    """Injects every fault once, in random order, and repeats until the load ends."""
+    """Injects the faults in random order, and repeats until the load ends."""
     context.load_ended.wait(WARMUP_S)
     while True:
         for inject in random.sample(faults, len(faults)):
@@ -51,13 +56,16 @@ def inject_faults(scope: str, faults: Sequence[Task], context: Context, random: 
             context.record.faults.append({"name": inject.__name__, "scope": scope, "start": start, "end": time.time()})
 
 
+def has_injected_every_fault(record: Record) -> bool:
+    expected_count = sum(len(faults) for faults in FAULTS_BY_MODE_AND_SCOPE[record.mode].values())
+    return len({fault["name"] for fault in record.faults}) == expected_count
+
+
 def list_tasks(mode: str) -> list[Task]:
     tasks: list[Task] = [operate_controls, send_forbidden_requests, *[read_state] * 9]
-    tasks.append(partial(inject_faults, "workers", WORKER_FAULTS))
+    tasks += [partial(inject_faults, scope, faults) for scope, faults in FAULTS_BY_MODE_AND_SCOPE[mode].items()]
     if mode == "git":
-        tasks.append(partial(inject_faults, "coordinators", COORDINATOR_FAULTS + PUSH_FAULTS))
-        return [*tasks, partial(inject_faults, "remote", REMOTE_FAULTS), *[submit_branches] * 5]
-    tasks.append(partial(inject_faults, "coordinators", COORDINATOR_FAULTS))
+        return [*tasks, *[submit_branches] * 5]
     return [*tasks, submit_with_command_line, *[submit_simulated_changes] * 10]
 
 
@@ -68,7 +76,9 @@ def run_load(context: Context, options: Options) -> None:
             futures = [
                 executor.submit(task, context, Random(f"{options.seed}:{index}")) for index, task in enumerate(tasks)
             ]
-            wait(futures, options.load_seconds, FIRST_EXCEPTION)
+            failed_tasks = wait(futures, options.load_seconds or MIN_LOAD_S, FIRST_EXCEPTION).done
+            while not (failed_tasks or options.load_seconds or has_injected_every_fault(context.record)):
+                failed_tasks = wait(futures, 1, FIRST_EXCEPTION).done
         finally:
             context.load_ended.set()
     for future in futures:
