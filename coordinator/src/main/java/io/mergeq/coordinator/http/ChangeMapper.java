@@ -7,8 +7,10 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.BuildCompletion;
+import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildSpec;
+import io.mergeq.core.BuildState;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.ChangeSpec;
@@ -16,8 +18,6 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.core.Verdict;
 import java.util.List;
 import java.util.Set;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildState;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the state machine's changes to response bodies. None of its inputs can reach a payload. */
@@ -103,7 +103,10 @@ final class ChangeMapper {
                 outcome.acceptedAtMs(),
                 outcome.resolvedAtMs(),
                 List.of(),
-                outcome.builds().stream().map(build -> toBuildDetail(build, chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED)).toList(),
+                outcome.builds().stream()
+                        .map(build -> toBuildDetail(
+                                build, chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED))
+                        .toList(),
                 toVerdictDetail(outcome.verdict()));
     }
 

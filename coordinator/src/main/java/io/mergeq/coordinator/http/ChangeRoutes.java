@@ -8,14 +8,14 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.mergeq.core.Command;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reads and cancels one change. */
 final class ChangeRoutes {
@@ -75,10 +75,16 @@ final class ChangeRoutes {
     }
 
     private Set<BuildId> readChargedBuilds(ChangeOutcome outcome) {
-        List<BuildId> unfinishedBuilds = outcome.builds().stream().filter(build -> build.completion() == null).map(build -> build.spec().id()).toList();
+        List<BuildId> unfinishedBuilds = outcome.builds().stream()
+                .filter(build -> build.completion() == null)
+                .map(build -> build.spec().id())
+                .toList();
         if (unfinishedBuilds.isEmpty()) {
             return Set.of();
         }
-        return service.readState((queue, planner) -> unfinishedBuilds.stream().filter(build -> queue.getLedger().findChargedBuild(build) != null).collect(Collectors.toSet())).join();
+        return service.readState((queue, planner) -> unfinishedBuilds.stream()
+                        .filter(build -> queue.getLedger().findChargedBuild(build) != null)
+                        .collect(Collectors.toSet()))
+                .join();
     }
 }

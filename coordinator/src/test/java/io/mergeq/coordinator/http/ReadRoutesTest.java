@@ -75,10 +75,15 @@ class ReadRoutesTest {
         SessionId session = new SessionId("s");
         server.service.applyCommand(new Command.OpenSession(session, "worker", 4));
         server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
-        assertThat(server.client.cancelChange("a").builds()).extracting(BuildDetail::state).containsExactly(BuildState.CANCELLING);
+        assertThat(server.client.cancelChange("a").builds())
+                .extracting(BuildDetail::state)
+                .containsExactly(BuildState.CANCELLING);
 
-        server.service.applyCommand(new Command.FinishBuild(new BuildId(1), session, BuildReport.of(BuildResult.CANCELLED)));
-        assertThat(server.client.getChange("a").builds()).extracting(BuildDetail::state).containsExactly(BuildState.FINISHED);
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(1), session, BuildReport.of(BuildResult.CANCELLED)));
+        assertThat(server.client.getChange("a").builds())
+                .extracting(BuildDetail::state)
+                .containsExactly(BuildState.FINISHED);
     }
 
     @Test
