@@ -46,7 +46,9 @@ def check_slot_lifetimes(history: History) -> Cases:
 def check_refunds(history: History) -> Cases:
     coordinator_faults = [fault for fault in history.record.faults if fault["scope"] == "coordinators"]
     for run in history.runs:
-        faults = coordinator_faults + [fault for fault in history.record.worker_outages if fault["worker"] == run["worker"]]
+        faults = coordinator_faults + [
+            fault for fault in history.record.worker_outages if fault["worker"] == run["worker"]
+        ]
         if run["result"] and not any(
             fault["start"] - REFUND_TIMEOUT_S <= run["stop"] <= fault["end"] + RECONNECT_S for fault in faults
         ):

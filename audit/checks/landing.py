@@ -43,7 +43,9 @@ def check_worker_trees(history: History) -> Cases:
         if run and run["result"] == "passed" and run["tree"][-1] == change:
             funding_cursor = history.funded[run["build"]]["cursor"]
             landed_since_funding = {other for other in mainline if history.landed[other]["cursor"] > funding_cursor}
-            missing = [other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)]
+            missing = [
+                other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)
+            ]
             extra = set(run["tree"][:-1]) - set(mainline)
             yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {event}"
         else:

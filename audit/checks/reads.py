@@ -55,10 +55,14 @@ def check_response_content(history: History) -> Cases:
             yield Promise.RESPONSE_CONTENT, counts.items() <= response.items(), (counts, request)
         elif changes := list_observed_changes(request):
             order = [
-                (0, change["sequence"]) if change["state"] == "pending" else (1, -history.resolved[change["id"]]["cursor"])
+                (0, change["sequence"])
+                if change["state"] == "pending"
+                else (1, -history.resolved[change["id"]]["cursor"])
                 for change in changes
             ]
-            states_match = all(change["state"] in ("pending", history.get_final_state(change["id"])) for change in changes)
+            states_match = all(
+                change["state"] in ("pending", history.get_final_state(change["id"])) for change in changes
+            )
             yield Promise.RESPONSE_CONTENT, states_match and order == sorted(set(order)), (order, request)
     for change, exit_status in history.record.exit_statuses.items():
         expected_status = {"landed": 0, "failed": 1, "cancelled": 1}.get(history.get_final_state(change))

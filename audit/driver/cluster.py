@@ -51,7 +51,7 @@ class Cluster:
         for name in names:
             role = name.split("-")[0]
             with (self.directory / name / "console.log").open("ab") as log:
-                command = [self._executable, role, "--config", self.directory / name / f"{role}.yaml"]
+                command = [str(self._executable), role, "--config", str(self.directory / name / f"{role}.yaml")]
                 self._processes[name] = subprocess.Popen(command, env=self._environment, stdout=log, stderr=log)
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:

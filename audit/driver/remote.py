@@ -49,7 +49,11 @@ class Remote:
 
     def create_commit(self, branch: str, parent: str | None, files: dict[str, str | None]) -> str:
         """Force-updates branch to a new commit. A value of None in files deletes that path."""
-        lines = [f"commit refs/heads/{branch}", "committer Audit <audit@example.com> now", f"data <<E\nEdit {branch}\nE"]
+        lines = [
+            f"commit refs/heads/{branch}",
+            "committer Audit <audit@example.com> now",
+            f"data <<E\nEdit {branch}\nE",
+        ]
         lines += [f"from {parent}"] if parent else []
         for path, content in files.items():
             lines.append(f"D {path}" if content is None else f"M 100644 inline {path}\ndata <<E\n{content}\nE")

@@ -71,7 +71,10 @@ def add_builds(record: Record, events: list[Json]) -> None:
         events.append(create_event(released_s, "build_finished", result=result, **identity))
         start = {"time_ms": funded_s * 1000 + 100, "tree": [*assumed, head], "lease_deadline_ms": 90_000}
         stop = {"time_ms": released_s * 1000 - 100, "result": result}
-        record.activity["w"] += [{"type": "build_started", **identity, **start}, {"type": "build_stopped", **identity, **stop}]
+        record.activity["w"] += [
+            {"type": "build_started", **identity, **start},
+            {"type": "build_stopped", **identity, **stop},
+        ]
         record.executions.append(
             {
                 "build": build,

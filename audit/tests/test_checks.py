@@ -60,14 +60,20 @@ def add_quorum_loss(start: float, end: float) -> Mutation:
 MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.DURABLE: [edit_response("submit", id="lost")],
     Promise.ONE_FINAL_STATE: [insert_event(70, "change_cancelled", change="a"), edit_event(42, type="unknown")],
-    Promise.PUSHED_ONCE: [lambda record: record.mainline.append(record.mainline[1]), lambda record: record.mainline.pop()],
+    Promise.PUSHED_ONCE: [
+        lambda record: record.mainline.append(record.mainline[1]),
+        lambda record: record.mainline.pop(),
+    ],
     Promise.PASSING_BUILD: [
         edit_event(20, result="failed"),
         edit_event(10, assumes_landed=["b"]),
         edit_event(10, kind="probe"),
         insert_event(0.5, "change_accepted", change="unresolved", targets=["t"]),
     ],
-    Promise.WORKER_TREE: [edit_activity("build_started", tree=["b", "a"]), edit_activity("build_stopped", result="lost")],
+    Promise.WORKER_TREE: [
+        edit_activity("build_started", tree=["b", "a"]),
+        edit_activity("build_stopped", result="lost"),
+    ],
     Promise.TESTED_FILES: [edit_execution(files=[]), edit_execution(exit_status=None)],
     Promise.NO_DEFECT: [lambda record: record.branch_commits["a"]["files"].append("t/a.defect")],
     Promise.LINEAR: [edit_event(22, mainline_index=1), lambda record: record.mainline[1]["parents"].append("other")],
