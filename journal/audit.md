@@ -38,4 +38,4 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 | 18 of 155 failed changes had one failed build of their own. The second failure may be a dependent's, which no page said | Checker and document | The check requires two failed builds that include the change, both before the verdict, and still requires a real defect. `docs/builds.md` has the rule |
 | No page said that lost builds can fail a change, or that a mainline check has the head `(mainline)` | Document | Added to `docs/builds.md` and `docs/workers.md` |
 | 105 of 482 builds seemed to run about 0.1 s past their slot's release. The queue's clock was 0.11 to 0.15 s behind the wall clock until the next election; nothing promises that they agree | Checker | The release time is now when a client first received the event, from one long poll per coordinator. The tolerance fell from 100 ms to 20 ms |
-| With seed 2, 6 of 128 slots returned about 12 s late before any injected fault. The load average was near 115 on 32 cores, and the leader lost its quorum four times in 12 s | Environment: P5 assumes a quorum | The check is unchanged. A cluster that is starved of CPU at start is unavailable for tens of seconds |
+| With seed 2, 6 of 128 slots returned about 12 s late before any injected fault. The leader lost its quorum four times in 12 s, and the load average was 117 on 32 cores 80 s later | Environment: P5 assumes a quorum | The check is unchanged. A cluster that is starved of CPU at start is unavailable for tens of seconds |
