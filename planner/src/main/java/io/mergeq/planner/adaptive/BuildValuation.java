@@ -75,8 +75,8 @@ final class BuildValuation {
                                 + belief.getUntestedConflictProbability()
                         > MIN_UNCERTAINTY;
         if (isUncertain) {
-            for (Head dependency : head.dependencies) {
-                allIncludedClarity *= getHarmlessProbability(dependency);
+            for (int index = 0; index < head.dependencies.size(); index++) {
+                allIncludedClarity *= getHarmlessProbability(index);
             }
         }
     }
@@ -85,11 +85,14 @@ final class BuildValuation {
         double clarity = allIncludedClarity;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                clarity /= getHarmlessProbability(dependency);
+                clarity /= getHarmlessProbability(head.getDependencyIndex(dependency));
             }
         }
         return new FundedPath(
-                excluded, probability, Math.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
+                excluded,
+                probability,
+                Math.pow(probability, PATH_PROBABILITY_EXPONENT),
+                Math.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
     }
 
     /** Returns the value of one more build of {@code path}. */
@@ -104,7 +107,7 @@ final class BuildValuation {
         if (path.failureCount >= MAX_SPECULATIVE_FAILURES && !head.dependencies.isEmpty()) {
             return 0;
         }
-        double decidingProbability = Math.pow(path.probability, PATH_PROBABILITY_EXPONENT) * getNeedProbability(path);
+        double decidingProbability = path.correctedProbability * getNeedProbability(path);
         double conflictUncertainty =
                 belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare();
         double revealed = getRevealedProbability(path.clarity)
@@ -169,12 +172,13 @@ final class BuildValuation {
         return Math.max(0, clarity - (1 - missProbability));
     }
 
-    private double getHarmlessProbability(Head dependency) {
+    private double getHarmlessProbability(int dependencyIndex) {
+        Head dependency = head.dependencies.get(dependencyIndex);
         ChangeBelief other = dependency.belief;
         double untested = other.getUntestedDefectProbability() + other.getUntestedConflictProbability();
         double exposure = dependency.cancelProbability;
         if (untested > MIN_UNCERTAINTY * 10) {
-            exposure += untested * belief.getSharedFraction(other);
+            exposure += untested * head.sharedFractions.getDouble(dependencyIndex);
         }
         if (other.getBlameProbability() > 0.01) {
             exposure += belief.getKnownExposure(other);

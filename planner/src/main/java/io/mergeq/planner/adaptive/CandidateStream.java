@@ -9,8 +9,6 @@ import io.mergeq.core.CancelReason;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.planner.prior.DurationPrior;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,6 @@ final class CandidateStream {
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final @Nullable FailureScope scope;
-    private final Long2ObjectMap<FundedPath> pathsByKey = new Long2ObjectOpenHashMap<>(4);
     private final List<FundedPath> paths = new ArrayList<>(4);
     private int nextRank;
     private @Nullable FundedPath nextPath;
@@ -90,13 +87,14 @@ final class CandidateStream {
         FundedPath path = bestPath;
         BuildKind kind =
                 path == null ? BuildKind.PROBE : path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
-        List<ChangeId> excludedIds = new ArrayList<>();
-        if (path != null) {
-            path.excluded.forEach(dependency -> excludedIds.add(dependency.change.getId()));
+        List<Head> excluded = path == null ? List.of() : path.excluded;
+        ChangeId[] excludedIds = new ChangeId[excluded.size()];
+        for (int index = 0; index < excludedIds.length; index++) {
+            excludedIds[index] = excluded.get(index).id;
         }
         addBuild(path, kind, nowMs + head.durationMs);
         selectBest();
-        return new Command.FundBuild(head.change.getId(), kind, excludedIds);
+        return new Command.FundBuild(head.id, kind, List.of(excludedIds));
     }
 
     @Nullable
@@ -174,13 +172,15 @@ final class CandidateStream {
 
     private FundedPath getPath(List<Head> excluded) {
         long key = Head.computePathKey(excluded);
-        FundedPath path = pathsByKey.get(key);
-        if (path == null) {
-            path = valuation.createPath(excluded, distribution.getProbability(excluded));
-            path.failed = scope != null && scope.isDecided(excluded);
-            pathsByKey.put(key, path);
-            paths.add(path);
+        // A head has few paths, and selectBest visits them all anyway.
+        for (FundedPath known : paths) {
+            if (known.key == key) {
+                return known;
+            }
         }
+        FundedPath path = valuation.createPath(excluded, distribution.getProbability(excluded));
+        path.failed = scope != null && scope.isDecided(excluded);
+        paths.add(path);
         return path;
     }
 }

@@ -5,7 +5,14 @@ import java.util.List;
 /** One path of a head, and the builds that run it or have decided it. */
 final class FundedPath {
     final List<Head> excluded;
+
+    /** See {@link Head#computePathKey}. */
+    final long key;
+
     final double probability;
+
+    /** {@link #probability} with the correction that {@link BuildValuation} applies. */
+    final double correctedProbability;
 
     /** The probability that a build of this path finishes and is not failed by a dependency. */
     final double clarity;
@@ -24,9 +31,11 @@ final class FundedPath {
     int failureCount;
     double earliestFinishMs = Double.POSITIVE_INFINITY;
 
-    FundedPath(List<Head> excluded, double probability, double clarity) {
+    FundedPath(List<Head> excluded, double probability, double correctedProbability, double clarity) {
         this.excluded = excluded;
+        this.key = Head.computePathKey(excluded);
         this.probability = probability;
+        this.correctedProbability = correctedProbability;
         this.clarity = clarity;
     }
 }

@@ -1,10 +1,13 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +21,17 @@ final class Head {
     private static final double ABSOLUTE_TOLERANCE = 5e-4;
     private static final double RELATIVE_TOLERANCE = 0.15;
 
-    static final Comparator<Head> QUEUE_ORDER = Comparator.comparingLong(head -> head.sequence);
+    static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.sequence, right.sequence);
 
     final PendingChange change;
+    final ChangeId id;
     final long sequence;
     final ChangeBelief belief;
     final List<Head> dependencies;
+
+    /** For each of {@link #dependencies}, the fraction of its targets that builds of this head exercise. */
+    final DoubleArrayList sharedFractions;
+
     final List<Head> dependents = new ArrayList<>();
     final List<TrackedBuild> builds = new ArrayList<>(2);
     final DelayCurve delayCurve = new DelayCurve();
@@ -66,9 +74,12 @@ final class Head {
 
     Head(PendingChange change, ChangeBelief belief, List<Head> dependencies, @Nullable Head parent) {
         this.change = change;
+        this.id = change.getId();
         this.belief = belief;
         this.sequence = change.getSequence();
         this.dependencies = dependencies;
+        this.sharedFractions = new DoubleArrayList(dependencies.size());
+        dependencies.forEach(dependency -> sharedFractions.add(belief.getSharedFraction(dependency.belief)));
         this.parent = parent;
         this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
         this.fundingEntry = new HeadEntry(this, change.getSequence());
@@ -84,6 +95,10 @@ final class Head {
             key += dependency.pathKey;
         }
         return key;
+    }
+
+    int getDependencyIndex(Head dependency) {
+        return Collections.binarySearch(dependencies, dependency, QUEUE_ORDER);
     }
 
     void markEvaluated(long nowMs) {

@@ -44,7 +44,7 @@ final class HeadGraph {
         head.resolved = true;
         head.dependencies.forEach(dependency -> removeFromSortedList(dependency.dependents, head));
         for (Head dependent : head.dependents) {
-            removeFromSortedList(dependent.dependencies, head);
+            dependent.sharedFractions.removeDouble(removeFromSortedList(dependent.dependencies, head));
             if (dependent.parent == head) {
                 dependent.parent = null;
             }
@@ -56,7 +56,10 @@ final class HeadGraph {
         head.parent = null;
     }
 
-    private static void removeFromSortedList(List<Head> sortedHeads, Head head) {
-        sortedHeads.remove(Collections.binarySearch(sortedHeads, head, Head.QUEUE_ORDER));
+    /** Returns the index that {@code head} had. */
+    private static int removeFromSortedList(List<Head> sortedHeads, Head head) {
+        int index = Collections.binarySearch(sortedHeads, head, Head.QUEUE_ORDER);
+        sortedHeads.remove(index);
+        return index;
     }
 }

@@ -67,7 +67,7 @@ final class PathDistribution {
         if (paths.getScore(rank) < minScore) {
             return null;
         }
-        List<Head> excluded = new ArrayList<>();
+        List<Head> excluded = new ArrayList<>(4);
         paths.forEachExcluded(rank, excluded::add);
         return excluded;
     }

@@ -22,6 +22,8 @@ final class ValueAllocator {
     static final double MIN_PRICE = 0.12;
 
     private static final double MAX_PRICE = 12;
+    private static final double LOG_MIN_PRICE = Math.log(MIN_PRICE);
+    private static final double LOG_PRICE_RANGE = Math.log(MAX_PRICE / MIN_PRICE);
 
     /** The price rises from its minimum to its maximum over this last share of the slots. */
     private static final double RESERVE_SHARE = 0.03;
@@ -81,8 +83,8 @@ final class ValueAllocator {
     private void addPreemptions(
             SlotLedger ledger, int soonFreeCount, int capacity, Consumer<Head> evaluator, List<Command> commands) {
         // While a lowered budget drains, a preempted build frees no slot.
-        Head waiting = capacity > ledger.getBudget() ? null : findBestAbove(candidates, Math.log(MIN_PRICE), evaluator);
-        double logDemand = waiting == null ? Math.log(MIN_PRICE) : waiting.fundingEntry.getPriority();
+        Head waiting = capacity > ledger.getBudget() ? null : findBestAbove(candidates, LOG_MIN_PRICE, evaluator);
+        double logDemand = waiting == null ? LOG_MIN_PRICE : waiting.fundingEntry.getPriority();
         int freeCount = soonFreeCount;
         while (true) {
             double price = Math.exp(freeCount == 0 ? logDemand : Math.min(logDemand, getLogPrice(freeCount, capacity)));
@@ -115,6 +117,6 @@ final class ValueAllocator {
 
     private static double getLogPrice(int freeCount, int capacity) {
         double scarcity = Math.max(0, 1 - freeCount / (RESERVE_SHARE * capacity));
-        return Math.log(MIN_PRICE) + scarcity * Math.log(MAX_PRICE / MIN_PRICE);
+        return LOG_MIN_PRICE + scarcity * LOG_PRICE_RANGE;
     }
 }

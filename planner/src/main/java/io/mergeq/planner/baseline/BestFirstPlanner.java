@@ -85,14 +85,16 @@ public final class BestFirstPlanner implements Planner {
             TrackedChange tracked = new TrackedChange(change);
             changes.put(id, tracked);
             staleChanges.add(tracked);
-            change.getDependencies()
-                    .forEach(dependency -> getTracked(dependency).dependentIds.add(id));
+            change.getDependencies().forEach(dependency -> tracked.dependencies.add(getTracked(dependency)));
+            tracked.dependencies.forEach(dependency -> dependency.dependentIds.add(id));
         }
     }
 
     private void removeChange(ChangeId id) {
         TrackedChange tracked = changes.remove(id);
         if (tracked != null) {
+            tracked.resolved = true;
+            tracked.dependencies.clear();
             staleChanges.remove(tracked);
             removeCursor(tracked);
             tracked.dependentIds.forEach(this::markStale);
@@ -110,11 +112,14 @@ public final class BestFirstPlanner implements Planner {
         removeCursor(tracked);
         // The head fails without a build if a stack ancestor does not land, so its paths are conditional on them all.
         Set<PendingChange> ancestors = Set.copyOf(tracked.change.getPendingAncestors());
-        List<DependencyOutcomes<PendingChange>> outcomes = tracked.change.getDependencies().stream()
-                .map(dependency -> ancestors.contains(dependency)
-                        ? new DependencyOutcomes<>(dependency, 1)
-                        : getTracked(dependency).outcomes)
-                .toList();
+        tracked.dependencies.removeIf(dependency -> dependency.resolved);
+        List<DependencyOutcomes<PendingChange>> outcomes = new ArrayList<>(tracked.dependencies.size());
+        for (TrackedChange dependency : tracked.dependencies) {
+            outcomes.add(
+                    ancestors.contains(dependency.change)
+                            ? new DependencyOutcomes<>(dependency.change, 1)
+                            : dependency.outcomes);
+        }
         HeadCursor cursor = new HeadCursor(
                 tracked.change,
                 new PathStream<>(StackOutcomes.groupByStack(
@@ -135,6 +140,7 @@ public final class BestFirstPlanner implements Planner {
     private void removeCursor(TrackedChange tracked) {
         if (tracked.cursor != null) {
             candidates.removeEntry(tracked.cursor);
+            tracked.cursor = null;
         }
     }
 
@@ -146,7 +152,9 @@ public final class BestFirstPlanner implements Planner {
         private final PendingChange change;
         private final DependencyOutcomes<PendingChange> outcomes;
         private final List<ChangeId> dependentIds = new ArrayList<>();
+        private final List<TrackedChange> dependencies = new ArrayList<>();
         private @Nullable HeadCursor cursor;
+        private boolean resolved;
 
         TrackedChange(PendingChange change) {
             this.change = change;

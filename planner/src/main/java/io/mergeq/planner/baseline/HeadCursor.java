@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** One head's position in its path stream: the likeliest path that needs a build. */
 final class HeadCursor extends CandidateHeap.Entry {
@@ -29,14 +28,8 @@ final class HeadCursor extends CandidateHeap.Entry {
         this.paths = paths;
         this.ancestorScore = ancestorScore;
         head.getRunningBuilds().forEach(this::markCovered);
-        // A failure whose assumptions held leaves its path uncovered, so that a second build confirms it.
-        List<Build> unconfirmedFailures = VerdictRules.findMatchingFailures(head).stream()
-                .map(MatchingFailure::build)
-                .toList();
-        for (Build build : head.getConclusiveBuilds()) {
-            if (!unconfirmedFailures.contains(build)) {
-                markCovered(build);
-            }
+        if (!head.getConclusiveBuilds().isEmpty()) {
+            markConclusiveBuilds();
         }
         advanceCursor();
     }
@@ -66,12 +59,27 @@ final class HeadCursor extends CandidateHeap.Entry {
         return ids;
     }
 
+    /** A failure whose assumptions held leaves its path uncovered, so that a second build confirms it. */
+    private void markConclusiveBuilds() {
+        List<Build> unconfirmedFailures = VerdictRules.findMatchingFailures(head).stream()
+                .map(MatchingFailure::build)
+                .toList();
+        for (Build build : head.getConclusiveBuilds()) {
+            if (!unconfirmedFailures.contains(build)) {
+                markCovered(build);
+            }
+        }
+    }
+
     private void markCovered(Build build) {
         if (build.isEligibleForLanding()) {
-            coveredPaths.add(head.getDependencies().stream()
-                    .filter(dependency -> !build.includesDependency(dependency))
-                    .map(PendingChange::getId)
-                    .collect(Collectors.toSet()));
+            Set<ChangeId> excludedIds = new HashSet<>();
+            for (PendingChange dependency : head.getDependencies()) {
+                if (!build.includesDependency(dependency)) {
+                    excludedIds.add(dependency.getId());
+                }
+            }
+            coveredPaths.add(excludedIds);
         }
     }
 }

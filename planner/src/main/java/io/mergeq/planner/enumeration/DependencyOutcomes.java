@@ -44,6 +44,11 @@ public final class DependencyOutcomes<T> implements OutcomeStream<T> {
         }
     }
 
+    @Override
+    public boolean mayExcludeInBestOutcome() {
+        return !isLandedAt(0);
+    }
+
     private boolean isLandedAt(int rank) {
         return (rank == 0) == (landScore >= notLandScore);
     }

@@ -14,6 +14,11 @@ public interface OutcomeStream<T> {
     /** Passes to {@code consumer} each dependency that does not land in the outcome at {@code rank}. */
     void forEachExcluded(int rank, Consumer<? super T> consumer);
 
+    /** Returns false only if every dependency lands in the outcome at rank 0. */
+    default boolean mayExcludeInBestOutcome() {
+        return true;
+    }
+
     default boolean hasRank(int rank) {
         return getScore(rank) > Double.NEGATIVE_INFINITY;
     }

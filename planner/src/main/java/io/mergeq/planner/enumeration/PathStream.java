@@ -1,6 +1,8 @@
 package io.mergeq.planner.enumeration;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -23,7 +25,10 @@ public final class PathStream<T> implements OutcomeStream<T> {
     /** The combinations of rank 1 and up that have been enumerated. */
     private final List<Deviation> enumerated = new ArrayList<>();
 
-    private int[] factorOrder = new int[0];
+    /** The ascending indexes of the factors that may exclude a dependency at rank 0. */
+    private final IntArrayList excludingFactors = new IntArrayList();
+
+    private int[] factorOrder = IntArrays.EMPTY_ARRAY;
     private @Nullable PriorityQueue<Deviation> frontier;
     private int createdCount;
     private int expandedCount;
@@ -33,7 +38,11 @@ public final class PathStream<T> implements OutcomeStream<T> {
         this.factors = factors;
         double score = 0;
         for (int index = 0; index < factors.size(); index++) {
-            score += factors.get(index).getScore(0);
+            OutcomeStream<T> factor = factors.get(index);
+            score += factor.getScore(0);
+            if (factor.mayExcludeInBestOutcome()) {
+                excludingFactors.add(index);
+            }
         }
         this.bestScore = score;
     }
@@ -48,20 +57,43 @@ public final class PathStream<T> implements OutcomeStream<T> {
 
     @Override
     public void forEachExcluded(int rank, Consumer<? super T> consumer) {
-        int[] factorRanks = new int[factors.size()];
-        if (rank > 0 && enumerateThrough(rank)) {
-            for (Deviation deviation = enumerated.get(rank - 1); deviation != null; deviation = deviation.previous()) {
-                factorRanks[factorOrder[deviation.orderIndex()]] = deviation.factorRank();
+        Deviation last = rank > 0 && enumerateThrough(rank) ? enumerated.get(rank - 1) : null;
+        // Merges the deviations with excludingFactors, in factor order. No other factor excludes anything.
+        Deviation deviation = findNextDeviation(last, -1);
+        int position = 0;
+        while (deviation != null || position < excludingFactors.size()) {
+            int excluding = position < excludingFactors.size() ? excludingFactors.getInt(position) : Integer.MAX_VALUE;
+            if (deviation == null || excluding < getFactorIndex(deviation)) {
+                factors.get(excluding).forEachExcluded(0, consumer);
+                position++;
+            } else {
+                int index = getFactorIndex(deviation);
+                factors.get(index).forEachExcluded(deviation.factorRank(), consumer);
+                position += index == excluding ? 1 : 0;
+                deviation = findNextDeviation(last, index);
             }
-        }
-        for (int index = 0; index < factorRanks.length; index++) {
-            factors.get(index).forEachExcluded(factorRanks[index], consumer);
         }
     }
 
     /** Returns the number of comparisons that this stream's heap has made. */
     long getComparisonCount() {
         return comparisonCount;
+    }
+
+    /** Returns the deviation with the least factor index above {@code factorIndex}. Rank k has O(log k) deviations. */
+    private @Nullable Deviation findNextDeviation(@Nullable Deviation last, int factorIndex) {
+        Deviation next = null;
+        for (Deviation deviation = last; deviation != null; deviation = deviation.previous()) {
+            int index = getFactorIndex(deviation);
+            if (index > factorIndex && (next == null || index < getFactorIndex(next))) {
+                next = deviation;
+            }
+        }
+        return next;
+    }
+
+    private int getFactorIndex(Deviation deviation) {
+        return factorOrder[deviation.orderIndex()];
     }
 
     private boolean enumerateThrough(int rank) {

@@ -1,14 +1,17 @@
 package io.mergeq.planner.inference;
 
 import io.mergeq.core.BuildSpec;
+import io.mergeq.core.ChangeId;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The changes that one build contained. Creating a tree marks its pending changes, so only the newest tree is valid.
  *
  * @param dependencies the included dependencies that are still pending
+ * @param resolvedIds the other included dependencies
  */
-record BuildTree(BuildSpec build, List<ChangeBelief> dependencies) {
+record BuildTree(BuildSpec build, List<ChangeBelief> dependencies, Set<ChangeId> resolvedIds) {
     BuildTree {
         dependencies.forEach(
                 dependency -> dependency.latestTreeBuildId = build.id().value());
@@ -18,7 +21,6 @@ record BuildTree(BuildSpec build, List<ChangeBelief> dependencies) {
         if (!change.isResolved()) {
             return change.latestTreeBuildId == build.id().value();
         }
-        return change.mainlineIndex < build.mainlineLength()
-                || build.assumesLanded().contains(change.getId());
+        return change.mainlineIndex < build.mainlineLength() || resolvedIds.contains(change.getId());
     }
 }

@@ -90,14 +90,16 @@ final class Cause {
             return 0;
         }
         int count = targets.cardinality();
-        return count == 1 ? 1 : 1 - (double) subtract(targets, selected).cardinality() / count;
+        return count == 1
+                ? 1
+                : 1 - (double) TargetSets.computeDifference(targets, selected).cardinality() / count;
     }
 
     /** Rules out the {@code passedTargets}. */
     void clearTargets(BitSet passedTargets) {
         double overlap = getOverlap(passedTargets);
         if (overlap > 0) {
-            targets = overlap < 1 ? subtract(targets, passedTargets) : targets;
+            targets = overlap < 1 ? TargetSets.computeDifference(targets, passedTargets) : targets;
             scalePrior(1 - overlap);
         }
     }
@@ -114,12 +116,16 @@ final class Cause {
         if (overlap == 1) {
             return null;
         }
-        Cause remainder =
-                new Cause(owner, kind, partner, subtract(targets, selected), priorProbability * (1 - overlap));
+        Cause remainder = new Cause(
+                owner,
+                kind,
+                partner,
+                TargetSets.computeDifference(targets, selected),
+                priorProbability * (1 - overlap));
         for (FailureGroup.Membership membership : memberships) {
             membership.group.addCause(remainder, membership.failureMask);
         }
-        targets = subtract(targets, remainder.targets);
+        targets = TargetSets.computeDifference(targets, remainder.targets);
         scalePrior(overlap);
         return remainder;
     }
@@ -130,11 +136,5 @@ final class Cause {
         for (FailureGroup.Membership membership : memberships) {
             membership.group.markStale();
         }
-    }
-
-    private static BitSet subtract(BitSet left, BitSet right) {
-        BitSet difference = (BitSet) left.clone();
-        difference.andNot(right);
-        return difference;
     }
 }

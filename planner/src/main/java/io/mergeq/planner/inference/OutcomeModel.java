@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -197,13 +198,16 @@ public final class OutcomeModel {
 
     private BuildTree createTree(BuildSpec build) {
         List<ChangeBelief> dependencies = new ArrayList<>(build.assumesLanded().size());
+        Set<ChangeId> resolvedIds = new HashSet<>();
         for (ChangeId id : build.assumesLanded()) {
             ChangeBelief dependency = beliefs.get(id);
             if (dependency != null) {
                 dependencies.add(dependency);
+            } else {
+                resolvedIds.add(id);
             }
         }
-        return new BuildTree(build, dependencies);
+        return new BuildTree(build, dependencies, resolvedIds);
     }
 
     /** Passes each pending change in the build's tree, with the indexes of its targets that the build exercised. */

@@ -24,10 +24,15 @@ final class TargetIndex {
         for (int index = 0; index < targets.size(); index++) {
             List<Entry> entries = entriesByTarget.computeIfAbsent(targets.get(index), unused -> new ArrayList<>(2));
             for (Entry entry : entries) {
-                SharedTargets shared = sharedByDependency.computeIfAbsent(
-                        entry.change(), unused -> new SharedTargets(new BitSet(), new BitSet()));
-                shared.inDependency().set(entry.targetIndex());
-                shared.inDependent().set(index);
+                SharedTargets shared = sharedByDependency.get(entry.change());
+                sharedByDependency.put(
+                        entry.change(),
+                        shared == null
+                                ? new SharedTargets(
+                                        TargetSets.getSingleton(entry.targetIndex()), TargetSets.getSingleton(index))
+                                : new SharedTargets(
+                                        TargetSets.addIndex(shared.inDependency(), entry.targetIndex()),
+                                        TargetSets.addIndex(shared.inDependent(), index)));
             }
             entries.add(new Entry(change, index));
         }
