@@ -1,5 +1,10 @@
 package io.mergeq.planner.adaptive;
 
+import static io.mergeq.planner.adaptive.DelayCurve.DESCENDANT_RATE;
+import static io.mergeq.planner.adaptive.DelayCurve.OWN_RATE;
+import static io.mergeq.planner.adaptive.DelayCurve.READY;
+import static io.mergeq.planner.adaptive.DelayCurve.UNBLOCKED;
+
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.Arrays;
 import java.util.List;
@@ -72,8 +77,8 @@ final class DelayCostModel {
     /** Returns the cost rate of the deciding build of {@code head} finishing after {@code timeMs}. */
     double getDecisionRate(Head head, double timeMs) {
         DelayCurve curve = head.delayCurve;
-        return interpolate(curve.ownRate, curve.ready, timeMs)
-                + interpolate(curve.descendantRate, curve.ready, timeMs)
+        return interpolate(curve.values, OWN_RATE, timeMs)
+                + interpolate(curve.values, DESCENDANT_RATE, timeMs)
                 + UNCONDITIONAL_TAIL_SHARE * getTailRate(head, timeMs);
     }
 
@@ -81,7 +86,7 @@ final class DelayCostModel {
     double getInformationRate(Head head, double timeMs) {
         DelayCurve curve = head.delayCurve;
         double dependentCount = head.dependents.size() + curve.expectedArrivalCount;
-        return UNHEDGED_DESCENDANT_SHARE * interpolate(curve.descendantRate, curve.ready, timeMs)
+        return UNHEDGED_DESCENDANT_SHARE * interpolate(curve.values, DESCENDANT_RATE, timeMs)
                 + WASTE_RATE_PER_DEPENDENT * Math.pow(dependentCount, DEPENDENT_EXPONENT);
     }
 
@@ -126,36 +131,39 @@ final class DelayCostModel {
     }
 
     private void computeForward(Head head) {
-        DelayCurve curve = head.delayCurve;
-
-        Arrays.fill(curve.unblocked, 1);
+        double[] values = head.delayCurve.values;
+        Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 1);
         for (Head dependency : head.dependencies) {
-            DelayCurve other = dependency.delayCurve;
+            double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
-                curve.unblocked[point] = Math.min(other.unblocked[point], curve.unblocked[point] * other.ready[point]);
+                double direct = values[UNBLOCKED + point] * other[READY + point];
+                double indirect = other[UNBLOCKED + point];
+                // Math.min would add the instructions that handle NaN and negative zero.
+                values[UNBLOCKED + point] = direct < indirect ? direct : indirect;
             }
         }
         for (int point = 0; point < POINT_COUNT; point++) {
             double timeMs = getGridTimeMs(point);
-            curve.ready[point] = MIN_READY_PROBABILITY
+            values[READY + point] = MIN_READY_PROBABILITY
                     + (1 - MIN_READY_PROBABILITY)
-                            * curve.forecast.getReadyProbability(timeMs, FORECAST_SPREAD * timeScaleMs);
-            curve.unblocked[point] = Math.max(1e-30, curve.unblocked[point] * curve.ready[point]);
-
-            curve.ownRate[point] = curve.unblocked[point] * (BASE_RATE + getTailRate(head, timeMs));
+                            * head.delayCurve.forecast.getReadyProbability(timeMs, FORECAST_SPREAD * timeScaleMs);
+            values[UNBLOCKED + point] = Math.max(1e-30, values[UNBLOCKED + point] * values[READY + point]);
+            values[OWN_RATE + point] = values[UNBLOCKED + point] * (BASE_RATE + getTailRate(head, timeMs));
         }
     }
 
     private void computeBackward(Head head) {
-        DelayCurve curve = head.delayCurve;
+        double[] values = head.delayCurve.values;
         Arrays.fill(runningTotals, 0);
-        Arrays.fill(curve.descendantRate, 0);
+        Arrays.fill(values, DESCENDANT_RATE, DESCENDANT_RATE + POINT_COUNT, 0);
         for (Head dependent : head.dependents) {
-            DelayCurve other = dependent.delayCurve;
+            double[] other = dependent.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
-                runningTotals[point] += other.ownRate[point];
-                curve.descendantRate[point] =
-                        Math.max(curve.descendantRate[point], runningTotals[point] + other.descendantRate[point]);
+                runningTotals[point] += other[OWN_RATE + point];
+                double rate = runningTotals[point] + other[DESCENDANT_RATE + point];
+                if (rate > values[DESCENDANT_RATE + point]) {
+                    values[DESCENDANT_RATE + point] = rate;
+                }
             }
         }
     }
@@ -173,12 +181,13 @@ final class DelayCostModel {
         return gridOriginMs + (GRID_START + point * GRID_STEP) * timeScaleMs;
     }
 
-    /** Interpolates {@code rates} at {@code timeMs}, conditional on the head's own readiness. */
-    private double interpolate(double[] rates, double[] ready, double timeMs) {
+    /** Interpolates {@code series} at {@code timeMs}, conditional on the head's own readiness. */
+    private double interpolate(double[] values, int series, double timeMs) {
         double position = Math.max(
                 0, Math.min(POINT_COUNT - 1, ((timeMs - gridOriginMs) / timeScaleMs - GRID_START) / GRID_STEP));
         int lower = Math.min(POINT_COUNT - 2, (int) position);
         double fraction = position - lower;
-        return (1 - fraction) * rates[lower] / ready[lower] + fraction * rates[lower + 1] / ready[lower + 1];
+        return (1 - fraction) * values[series + lower] / values[READY + lower]
+                + fraction * values[series + lower + 1] / values[READY + lower + 1];
     }
 }

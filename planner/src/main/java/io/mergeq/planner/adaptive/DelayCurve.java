@@ -4,17 +4,22 @@ package io.mergeq.planner.adaptive;
 final class DelayCurve {
     static final int POINT_COUNT = 8;
 
+    // The offsets of the four series in values.
+
     /** The probability that the head's own deciding build has finished. */
-    final double[] ready = new double[POINT_COUNT];
+    static final int READY = 0;
 
     /** The probability that the head and all its ancestors in the dependency graph are ready. */
-    final double[] unblocked = new double[POINT_COUNT];
+    static final int UNBLOCKED = POINT_COUNT;
 
-    /** The cost rate of the head's own latency, times {@link #unblocked}. */
-    final double[] ownRate = new double[POINT_COUNT];
+    /** The cost rate of the head's own latency, times {@link #UNBLOCKED}. */
+    static final int OWN_RATE = 2 * POINT_COUNT;
 
-    /** The sum of {@link #ownRate} over the head's descendants. */
-    final double[] descendantRate = new double[POINT_COUNT];
+    /** The sum of {@link #OWN_RATE} over the head's descendants. */
+    static final int DESCENDANT_RATE = 3 * POINT_COUNT;
+
+    /** One array, so that a pass reads 128 consecutive bytes per edge. */
+    final double[] values = new double[4 * POINT_COUNT];
 
     ReadinessForecast forecast = ReadinessForecast.READY;
 

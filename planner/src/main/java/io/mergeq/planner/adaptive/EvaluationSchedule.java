@@ -1,5 +1,7 @@
 package io.mergeq.planner.adaptive;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,10 @@ final class EvaluationSchedule {
     private static final double MAX_DRIFT = 0.1;
     private static final double MAX_DRIFT_PER_DEPENDENCY = 0.002;
 
-    private final PriorityQueue<Head> dueHeads = new PriorityQueue<>(Head.QUEUE_ORDER);
+    /** The due heads that were marked in queue order, as submissions and the sweep do. They need no heap. */
+    private final Deque<Head> orderedDueHeads = new ArrayDeque<>();
+
+    private final PriorityQueue<Head> otherDueHeads = new PriorityQueue<>(Head.QUEUE_ORDER);
     private List<Head> sweptHeads = List.of();
     private int sweepIndex;
     private double sweepStartMs = Double.NEGATIVE_INFINITY;
@@ -23,7 +28,8 @@ final class EvaluationSchedule {
     void markDue(Head head) {
         if (!head.due) {
             head.due = true;
-            dueHeads.add(head);
+            Head last = orderedDueHeads.peekLast();
+            (last == null || last.sequence < head.sequence ? orderedDueHeads : otherDueHeads).add(head);
         }
     }
 
@@ -40,7 +46,7 @@ final class EvaluationSchedule {
     /** Returns the next due head in queue order, or null. */
     @Nullable
     Head pollDueHead() {
-        for (Head head = dueHeads.poll(); head != null; head = dueHeads.poll()) {
+        for (Head head = pollOldestHead(); head != null; head = pollOldestHead()) {
             head.due = false;
             if (!head.resolved) {
                 return head;
@@ -62,12 +68,21 @@ final class EvaluationSchedule {
     }
 
     void removeResolvedHeads() {
-        dueHeads.removeIf(head -> head.resolved);
+        orderedDueHeads.removeIf(head -> head.resolved);
+        otherDueHeads.removeIf(head -> head.resolved);
     }
 
     void startSweep(List<Head> heads, long nowMs) {
         sweptHeads = heads;
         sweepIndex = 0;
         sweepStartMs = (double) nowMs;
+    }
+
+    private @Nullable Head pollOldestHead() {
+        Head ordered = orderedDueHeads.peek();
+        Head other = otherDueHeads.peek();
+        return other == null || (ordered != null && ordered.sequence < other.sequence)
+                ? orderedDueHeads.poll()
+                : otherDueHeads.poll();
     }
 }

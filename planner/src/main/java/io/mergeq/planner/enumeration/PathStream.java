@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * O(k log k) after the sort, however many factors there are. Equal scores are ordered by creation.
  */
 public final class PathStream<T> implements OutcomeStream<T> {
+    private static final int MAX_LAZILY_SORTED_COUNT = 15;
+
     private final List<? extends OutcomeStream<T>> factors;
     private final double bestScore;
 
@@ -30,6 +32,8 @@ public final class PathStream<T> implements OutcomeStream<T> {
 
     private int[] factorOrder = IntArrays.EMPTY_ARRAY;
     private @Nullable PriorityQueue<Deviation> frontier;
+    private double[] firstLosses = DoubleArrays.EMPTY_ARRAY;
+    private int sortedCount;
     private int createdCount;
     private int expandedCount;
     private long comparisonCount;
@@ -131,7 +135,9 @@ public final class PathStream<T> implements OutcomeStream<T> {
         if (orderIndex == factorOrder.length) {
             return;
         }
-        double loss = getLoss(factorOrder[orderIndex], factorRank);
+        sortThrough(orderIndex);
+        int factorIndex = factorOrder[orderIndex];
+        double loss = factorRank == 1 ? firstLosses[factorIndex] : getLoss(factorIndex, factorRank);
         if (loss < Double.POSITIVE_INFINITY) {
             double totalLoss = previous == null ? loss : previous.totalLoss() + loss;
             heap.add(new Deviation(previous, orderIndex, factorRank, totalLoss, createdCount++));
@@ -144,13 +150,33 @@ public final class PathStream<T> implements OutcomeStream<T> {
     }
 
     private void sortFactors() {
-        double[] firstLosses = new double[factors.size()];
+        firstLosses = new double[factors.size()];
         factorOrder = new int[factors.size()];
         for (int index = 0; index < factorOrder.length; index++) {
             factorOrder[index] = index;
             firstLosses[index] = getLoss(index, 1);
         }
-        DoubleArrays.quickSortIndirect(factorOrder, firstLosses);
+        if (factorOrder.length > MAX_LAZILY_SORTED_COUNT) {
+            DoubleArrays.quickSortIndirect(factorOrder, firstLosses);
+            sortedCount = factorOrder.length;
+        }
+    }
+
+    /** Continues a stable selection sort. Most streams use only their first few factors. */
+    private void sortThrough(int orderIndex) {
+        for (; sortedCount <= orderIndex; sortedCount++) {
+            int least = sortedCount;
+            double leastLoss = firstLosses[factorOrder[least]];
+            for (int index = least + 1; index < factorOrder.length; index++) {
+                if (firstLosses[factorOrder[index]] < leastLoss) {
+                    least = index;
+                    leastLoss = firstLosses[factorOrder[index]];
+                }
+            }
+            int factorIndex = factorOrder[least];
+            System.arraycopy(factorOrder, sortedCount, factorOrder, sortedCount + 1, least - sortedCount);
+            factorOrder[sortedCount] = factorIndex;
+        }
     }
 
     private int compareDeviations(Deviation left, Deviation right) {

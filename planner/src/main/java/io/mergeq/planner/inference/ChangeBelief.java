@@ -211,13 +211,17 @@ public final class ChangeBelief {
 
     void recomputeProbabilities() {
         stale = false;
-        causes.removeIf(cause -> cause.getPriorProbability() == 0);
         suspicions.clear();
         double defectSum = 0;
         double conflictSum = 0;
         double suspectedSum = 0;
         double suspectedConflictSum = 0;
+        boolean hasRuledOutCause = false;
         for (Cause cause : causes) {
+            if (cause.getPriorProbability() == 0) {
+                hasRuledOutCause = true;
+                continue;
+            }
             double harm = cause.getHarmProbability();
             boolean isPendingConflict = cause.kind == Cause.Kind.CONFLICT && !cause.partner.resolved;
             if (isPendingConflict) {
@@ -233,6 +237,9 @@ public final class ChangeBelief {
                     suspicions.add(new Suspicion(cause, probability));
                 }
             }
+        }
+        if (hasRuledOutCause) {
+            causes.removeIf(cause -> cause.getPriorProbability() == 0);
         }
         double unblamed = 1;
         for (double blame : blameByGroup.values()) {
