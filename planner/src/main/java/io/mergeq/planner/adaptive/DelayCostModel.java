@@ -25,7 +25,6 @@ final class DelayCostModel {
     private static final double GRID_START = 0.6;
     private static final double GRID_STEP = 0.27;
     private static final double FORECAST_SPREAD = 0.7;
-    private static final double INITIAL_TAIL_LATENCY = 2.2;
 
     // The tail rate is a logistic step of this width, this far above this quantile of the recent latencies.
     private static final double TAIL_WIDTH = 0.16;
@@ -95,9 +94,12 @@ final class DelayCostModel {
         gridOriginMs = nowMs;
         timeScaleMs = durations.getMeanMs();
 
-        tailLatencyMs =
-                latencies.getQuantileMs(TAIL_QUANTILE, INITIAL_TAIL_LATENCY * timeScaleMs) + TAIL_OFFSET * timeScaleMs;
-        maxTailRate = TAIL_RATE * Math.pow(meanSlotPrice, -TAIL_PRICE_EXPONENT);
+        // No latency counts as tail until some are known.
+        maxTailRate = 0;
+        if (latencies.hasEnoughSamples()) {
+            tailLatencyMs = latencies.getQuantileMs(TAIL_QUANTILE) + TAIL_OFFSET * timeScaleMs;
+            maxTailRate = TAIL_RATE * Math.pow(meanSlotPrice, -TAIL_PRICE_EXPONENT);
+        }
         recomputedHeads = heads;
         recomputationStep = 0;
     }

@@ -17,11 +17,12 @@ final class LatencyWindow {
         }
     }
 
-    /** Returns the latency at {@code quantile}, or {@code defaultMs} while there are too few samples. */
-    double getQuantileMs(double quantile, double defaultMs) {
-        if (sampleCount < MIN_SAMPLE_COUNT) {
-            return defaultMs;
-        }
+    boolean hasEnoughSamples() {
+        return sampleCount >= MIN_SAMPLE_COUNT;
+    }
+
+    /** Returns the latency at {@code quantile}. It requires {@link #hasEnoughSamples}. */
+    double getQuantileMs(double quantile) {
         double[] sorted = Arrays.copyOf(latenciesMs, (int) Math.min(sampleCount, latenciesMs.length));
         Arrays.sort(sorted);
         return sorted[(int) (quantile * (sorted.length - 1))];

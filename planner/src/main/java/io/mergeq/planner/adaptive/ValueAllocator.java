@@ -88,8 +88,13 @@ final class ValueAllocator {
         int freeCount = soonFreeCount;
         while (true) {
             double price = Math.exp(freeCount == 0 ? logDemand : Math.min(logDemand, getLogPrice(freeCount, capacity)));
-            Head head = findBestAbove(runningBuilds, -price / PREEMPTION_HYSTERESIS, evaluator);
+            Head head = findBestAbove(runningBuilds, -Math.exp(logDemand) / PREEMPTION_HYSTERESIS, evaluator);
             if (head == null) {
+                return;
+            }
+            // The slots that will soon be free lower the price, unless enough better candidates wait to take them all.
+            double requiredValue = -head.preemptionEntry.getPriority() * PREEMPTION_HYSTERESIS;
+            if (requiredValue >= price && candidates.countAbove(Math.log(requiredValue), freeCount + 1) <= freeCount) {
                 return;
             }
             runningBuilds.removeEntry(head.preemptionEntry);

@@ -31,6 +31,19 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
         return entries.isEmpty() ? null : entries.get(0);
     }
 
+    /** Returns the number of entries whose priority exceeds {@code threshold}, up to {@code limit}, in that much time. */
+    public int countAbove(double threshold, int limit) {
+        return countSubtreeAbove(0, threshold, limit);
+    }
+
+    private int countSubtreeAbove(int index, double threshold, int limit) {
+        if (limit <= 0 || index >= entries.size() || entries.get(index).getPriority() <= threshold) {
+            return 0;
+        }
+        int count = 1 + countSubtreeAbove(2 * index + 1, threshold, limit - 1);
+        return count + countSubtreeAbove(2 * index + 2, threshold, limit - count);
+    }
+
     /** Inserts or re-keys {@code element}. A priority of negative infinity removes it. */
     public void setPriority(E element, double priority) {
         if (priority == Double.NEGATIVE_INFINITY) {
