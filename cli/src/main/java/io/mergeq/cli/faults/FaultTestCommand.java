@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             FailoverCommand.class,
             QuorumLossCommand.class,
             DeadWorkerCommand.class,
+            GitFaultsCommand.class,
             LoadCommand.class
         })
 public final class FaultTestCommand {}

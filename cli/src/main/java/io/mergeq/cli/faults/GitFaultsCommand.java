@@ -1,0 +1,109 @@
+package io.mergeq.cli.faults;
+
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.client.OptionChecks;
+import io.mergeq.cli.faults.git.BranchLoad;
+import io.mergeq.cli.faults.git.MainlineCheck;
+import io.mergeq.cli.faults.git.PlantedRepository;
+import io.mergeq.cli.faults.git.ProcessTreeSampler;
+import io.mergeq.cli.replay.Replay;
+import io.mergeq.cli.verify.CheckResult;
+import io.mergeq.cli.verify.EventSource;
+import io.mergeq.cli.verify.RecordFiles;
+import io.mergeq.cli.verify.RunRecords;
+import io.mergeq.cli.verify.Verification;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.RepositoryConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code mergeq fault-test git}. */
+@Command(
+        name = "git",
+        description = "Land generated branches with real builds, while coordinators and workers are killed and paused.")
+final class GitFaultsCommand implements Callable<Integer> {
+    private static final int BUDGET = 12;
+    private static final int MAX_BRANCH_COUNT = 10_000;
+    private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE_PAST_LEASE);
+
+    @Option(names = "--branches", paramLabel = "N", description = "The number of branches. Default: ${DEFAULT-VALUE}.")
+    private int branchCount = 300;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "The seed of the branches and the faults. Default: ${DEFAULT-VALUE}.")
+    private long seed = 1;
+
+    @Mixin
+    private FaultClusterOptions clusterOptions = new FaultClusterOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        OptionChecks.checkRange("--branches", branchCount, PlantedRepository.MIN_BRANCH_COUNT, MAX_BRANCH_COUNT);
+        Path root = clusterOptions.createDirectory();
+        output.getErrorWriter()
+                .printf("Submitting %d branches with seed %d. Records: %s%n", branchCount, seed, root)
+                .flush();
+        PlantedRepository repository = PlantedRepository.create(root.resolve("remote.git"), branchCount, seed);
+        List<CheckResult> clusterChecks = runCluster(root, repository);
+        RunRecords records = RunRecords.readRecords(
+                RecordFiles.findFiles(List.of(root)), EventSource.fromFile(root.resolve(RecordedLoad.EVENT_LOG_NAME)));
+        Verification verification = Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS)
+                .withChecks(clusterChecks)
+                .withChecks(new MainlineCheck(repository, root.resolve("clone")).checkMainline())
+                .withChecks(List.of(RandomFaultsCommand.checkRecovery(records)));
+        if (output.isJson()) {
+            output.printJson(verification);
+        } else {
+            verification.printTable(output.getWriter());
+        }
+        verification.rejectStatus(CheckResult.Status.VIOLATED);
+        clusterOptions.deleteIfTemporary(root);
+        return ExitStatus.SUCCESS;
+    }
+
+    private List<CheckResult> runCluster(Path root, PlantedRepository repository)
+            throws IOException, InterruptedException {
+        ProcessTreeSampler sampler = new ProcessTreeSampler();
+        BuildConfig build = repository.createBuildConfig(sampler.getProcessTag());
+        try (FaultCluster cluster = clusterOptions.startCluster(
+                        root,
+                        BUDGET,
+                        RandomFaultsCommand.createTimings(RandomFaultsCommand.MAX_TIMING_DIVISOR),
+                        definition -> definition.withRepository(RepositoryConfig.of(build.repositoryUrl()), build));
+                TaskGroup tasks = new TaskGroup()) {
+            QueueClient client = new QueueClient(cluster.getClientConfig(), Replay.RETRY_TIMEOUT);
+            BranchLoad load = new BranchLoad(client, repository.branches());
+            FaultInjector injector = new FaultInjector(cluster, new FaultLog(root, output.getErrorWriter()));
+            AtomicBoolean hasPendingChanges = new AtomicBoolean(true);
+            AtomicBoolean hasBuilds = new AtomicBoolean(true);
+            tasks.startTask(() -> sampler.sampleWhile(hasBuilds::get));
+            tasks.startTask(() -> {
+                load.runLoad();
+                hasPendingChanges.set(false);
+            });
+            tasks.startTask(() -> {
+                new FaultSchedule(cluster, injector, FAULTS).injectFaults(seed, hasPendingChanges::get);
+                load.awaitIdleQueue();
+                hasBuilds.set(false);
+            });
+            tasks.awaitTasks();
+            EventSource.fromCluster(client).saveEntries(root.resolve(RecordedLoad.EVENT_LOG_NAME));
+            return Stream.concat(sampler.checkProcesses(BUDGET).stream(), load.checkVerdicts().stream())
+                    .toList();
+        }
+    }
+}

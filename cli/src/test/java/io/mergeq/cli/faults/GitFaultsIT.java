@@ -1,0 +1,25 @@
+package io.mergeq.cli.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.verify.CheckResult;
+import io.mergeq.cli.verify.Verification;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GitFaultsIT {
+    @Test
+    void plantedBranchesGetTheirVerdictsWhileNodesAreKilledAndPaused(@TempDir Path directory) {
+        Verification verification = CommandProcess.runMergeq(
+                        "fault-test", "git", "--branches", 25, "--seed", 1, "--data-dir", directory, "--json")
+                .assertSuccess()
+                .parseJson(Verification.class);
+
+        assertThat(verification.checks())
+                .filteredOn(check -> check.status() == CheckResult.Status.HOLDS)
+                .extracting(CheckResult::promise)
+                .contains("budget", "cleanup", "verdicts", "logs", "linear", "commits", "builds", "recovery");
+    }
+}
