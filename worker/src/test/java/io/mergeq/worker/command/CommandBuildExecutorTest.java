@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.FailureReason;
+import io.mergeq.core.MergeFailure;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.TestRemote;
@@ -65,8 +68,11 @@ class CommandBuildExecutorTest {
         GitChange second = remote.createBranch("second", Map.of("README", "2\n"));
         try (ExecutorFixture fixture = createFixture("true")) {
             assertThat(fixture.startBuild(mainline, first, second).awaitReport())
-                    .isEqualTo(
-                            new BuildReport(BuildResult.FAILED, List.of(), "change second: merge conflict in README"));
+                    .isEqualTo(new BuildReport(
+                            BuildResult.FAILED,
+                            List.of(),
+                            "change second: merge conflict in README",
+                            new MergeFailure(new ChangeId("second"), FailureReason.MERGE_CONFLICT)));
         }
     }
 
