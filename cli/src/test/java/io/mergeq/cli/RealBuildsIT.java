@@ -92,7 +92,11 @@ class RealBuildsIT {
                     "the first attempt to expire",
                     () -> client.getChange("change").builds().stream()
                             .anyMatch(build -> build.result() == BuildResult.LOST));
-            String worker = client.getChange("change").builds().stream().filter(build -> build.result() == BuildResult.LOST).findFirst().orElseThrow().worker();
+            String worker = client.getChange("change").builds().stream()
+                    .filter(build -> build.result() == BuildResult.LOST)
+                    .findFirst()
+                    .orElseThrow()
+                    .worker();
             cluster.resumeNode(worker);
             Path activityFile = cluster.getDataDirectory(worker).resolve("activity.jsonl");
             ProcessCluster.waitUntil(

@@ -58,10 +58,12 @@ final class GitFaultsCommand implements Callable<Integer> {
                 .printf("Submitting %d branches with seed %d. Records: %s%n", branchCount, seed, root)
                 .flush();
         PlantedRepository repository = PlantedRepository.create(root.resolve("remote.git"), branchCount, seed);
-        List<CheckResult> clusterChecks = runCluster(root, repository);
+        ProcessTreeSampler sampler = new ProcessTreeSampler();
+        List<CheckResult> clusterChecks = runCluster(root, repository, sampler);
         RunRecords records = RunRecords.readRecords(
                 RecordFiles.findFiles(List.of(root)), EventSource.fromFile(root.resolve(RecordedLoad.EVENT_LOG_NAME)));
         Verification verification = Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS)
+                .withChecks(List.of(sampler.checkReleases(records.log())))
                 .withChecks(clusterChecks)
                 .withChecks(new MainlineCheck(repository, root.resolve("clone")).checkMainline())
                 .withChecks(List.of(RandomFaultsCommand.checkRecovery(records)));
@@ -75,9 +77,8 @@ final class GitFaultsCommand implements Callable<Integer> {
         return ExitStatus.SUCCESS;
     }
 
-    private List<CheckResult> runCluster(Path root, PlantedRepository repository)
+    private List<CheckResult> runCluster(Path root, PlantedRepository repository, ProcessTreeSampler sampler)
             throws IOException, InterruptedException {
-        ProcessTreeSampler sampler = new ProcessTreeSampler();
         BuildConfig build = repository.createBuildConfig(sampler.getProcessTag());
         try (FaultCluster cluster = clusterOptions.startCluster(
                         root,

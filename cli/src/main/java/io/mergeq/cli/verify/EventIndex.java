@@ -45,7 +45,7 @@ public final class EventIndex {
         public @Nullable String cancelReason;
         public long cancelledAtMs;
         public long releasedCursor = NEVER;
-        long releasedAtMs;
+        public long releasedAtMs;
         public @Nullable String result;
 
         private BuildEvents(LogEvent.BuildFunded funding, long fundedCursor, long fundedAtMs, int budget) {

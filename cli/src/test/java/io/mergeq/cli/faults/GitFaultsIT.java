@@ -20,6 +20,6 @@ class GitFaultsIT {
         assertThat(verification.checks())
                 .filteredOn(check -> check.status() == CheckResult.Status.HOLDS)
                 .extracting(CheckResult::promise)
-                .contains("budget", "cleanup", "verdicts", "logs", "linear", "commits", "builds", "recovery");
+                .contains("slots", "budget", "cleanup", "verdicts", "logs", "linear", "commits", "builds", "recovery");
     }
 }

@@ -3,10 +3,13 @@ package io.mergeq.cli.faults.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.mergeq.cli.verify.CheckResult;
+import io.mergeq.cli.verify.EventIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -19,8 +22,12 @@ import java.util.stream.Collectors;
 public final class ProcessTreeSampler {
     private static final long SAMPLE_INTERVAL_MS = 50;
 
+    /** Covers the difference between the wall clock and the time of the event log. */
+    private static final long CLOCK_TOLERANCE_MS = 100;
+
     private final String processTag = "mergeq-test-" + UUID.randomUUID() + "-";
     private final Pattern buildArgument = Pattern.compile(processTag + "(b\\d+)");
+    private final Map<String, Long> lastSeenAtMs = new HashMap<>();
     private int sampleCount;
     private int maxTreeCount;
 
@@ -30,7 +37,10 @@ public final class ProcessTreeSampler {
 
     public void sampleWhile(BooleanSupplier shouldContinue) throws InterruptedException {
         while (shouldContinue.getAsBoolean()) {
-            maxTreeCount = Math.max(maxTreeCount, findLiveBuilds().size());
+            long nowMs = System.currentTimeMillis();
+            Set<String> liveBuilds = findLiveBuilds();
+            liveBuilds.forEach(build -> lastSeenAtMs.put(build, nowMs));
+            maxTreeCount = Math.max(maxTreeCount, liveBuilds.size());
             sampleCount++;
             Thread.sleep(SAMPLE_INTERVAL_MS);
         }
@@ -53,6 +63,19 @@ public final class ProcessTreeSampler {
                         liveBuilds.isEmpty()
                                 ? "no build process is left"
                                 : "builds with live processes: " + liveBuilds));
+    }
+
+    /** Finds a tree that outlived its slot, which the count reveals only while the budget is fully used. */
+    public CheckResult checkReleases(EventIndex log) {
+        return CheckResult.ofViolations(
+                "slots",
+                "processes",
+                "none of " + lastSeenAtMs.size() + " sampled trees was alive after the release of its slot",
+                log.getBuilds().stream()
+                        .filter(build -> lastSeenAtMs.getOrDefault(build.funding.build(), 0L) - CLOCK_TOLERANCE_MS
+                                > build.releasedAtMs)
+                        .map(build -> "build " + build.funding.build() + " had a process after the release of its slot")
+                        .toList());
     }
 
     /** A scan takes time. The processes that match both during and after it were all alive at its end. */

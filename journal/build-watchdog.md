@@ -1,0 +1,31 @@
+# Ending a build's process tree
+
+A build outlives a killed or paused worker JVM, while the leader gives its slot to another build after the lease. Build tools
+daemonize, so the tree is not the set of the command's descendants.
+
+## Finding the processes
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Problem |
+| --- | --- |
+| Descendants, process group or session | A double fork with `setsid` leaves all three |
+| An environment variable | `env -i` removes it |
+| A cgroup or a PID namespace | Complete, but needs delegation or user namespaces, which containers often lack |
+| A unique soft `RLIMIT_LOCKS` | Linux only, and a process can change it on purpose. It needs no privilege |
+
+`WatchdogTest` covers an orphan with its own session and an empty environment.
+
+## Who kills them
+
+A JVM per build starts the command and holds the lease deadline. If the worker started the command, a pause between its lease
+check and the spawn would start a build after its slot was released. Deadlines are absolute monotonic times, because a
+duration that is written after a pause would extend the lease. A signal to every JVM ends worker and watchdog together, so the
+watchdog's parent shell also kills the marked processes.
+
+## The first fault test was too weak
+
+`fault-test git` first compared only the count of live trees with the budget. With seed 1, 300 branches passed: 110 faults,
+531 builds, 225 landings, at most 11 trees for a budget of 12. But a watchdog that was changed to ignore its deadline passed
+too, on 100 branches with 47 faults, because a late tree shows in the count only while every slot has a live process. The test
+now also compares each tree's last sample with the release of its slot.
