@@ -2,7 +2,10 @@ package io.mergeq.cli;
 
 import static io.mergeq.cli.testing.InProcessCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +18,21 @@ class MainTest {
                 .allSatisfy(name -> assertThat(
                                 runCommand(name, "--help").assertSuccess().standardOutput())
                         .contains("Usage: mergeq " + name));
+    }
+
+    @Test
+    void documentsAndCompletesEveryCommand() throws IOException {
+        String manual = Files.readString(Path.of("../docs/cli.md"));
+        String script = runCommand("completion").assertSuccess().standardOutput();
+        for (String name : Main.createCommandLine().getSubcommands().keySet()) {
+            assertThat(manual).contains("`" + name + "`");
+            assertThat(script).contains("=(" + name + ")");
+        }
+    }
+
+    @Test
+    void classArchiveTrainingRunsEveryCommandToSuccess() {
+        assertThatCode(() -> ClassArchiveTraining.main(new String[0])).doesNotThrowAnyException();
     }
 
     @Test
