@@ -22,6 +22,7 @@ final class CommandRegistry {
         // Clients
         CLASS_NAMES.put("submit", "client.SubmitCommand");
         CLASS_NAMES.put("status", "client.StatusCommand");
+        CLASS_NAMES.put("explain", "client.ExplainCommand");
         CLASS_NAMES.put("list", "client.ListCommand");
         CLASS_NAMES.put("logs", "client.LogsCommand");
         CLASS_NAMES.put("cancel", "client.CancelCommand");

@@ -8,6 +8,7 @@ import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ClusterStatus;
@@ -89,6 +90,12 @@ public final class QueueClient {
     /** Returns the change as soon as it is final, or as it is after {@code wait}. */
     public ChangeDetail getChange(String id, Duration wait) {
         return transport.sendRequest(ApiRequest.createGet(getChangePath(id)).withServerWait(wait), ChangeDetail.class);
+    }
+
+    /** Explains the change as soon as it is final, or as it is after {@code wait}. */
+    public ChangeExplanation explainChange(String id, Duration wait) {
+        return transport.sendRequest(
+                ApiRequest.createGet(getChangePath(id) + "/explanation").withServerWait(wait), ChangeExplanation.class);
     }
 
     /** Returns the pending changes in queue order, followed by the final ones, newest first. */

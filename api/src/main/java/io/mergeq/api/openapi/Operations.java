@@ -11,6 +11,7 @@ import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.BudgetRequest;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ClusterStatus;
@@ -68,6 +69,12 @@ final class Operations {
                     createQuery("cursor", String.class, "The next_cursor of the previous page"),
                     LIMIT),
             createGet("/v1/changes/{id}", "getChange", "Read a change", ChangeDetail.class, WAIT),
+            createGet(
+                    "/v1/changes/{id}/explanation",
+                    "explainChange",
+                    "Explain a change and estimate its land time",
+                    ChangeExplanation.class,
+                    WAIT),
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
             createGet("/v1/builds/{id}/log", "getBuildLog", "Read the log of a finished build", BuildLog.class),
             createGet("/v1/queue", "getQueue", "Summarize the queue", QueueSummary.class),

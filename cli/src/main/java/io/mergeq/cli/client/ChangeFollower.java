@@ -3,19 +3,30 @@ package io.mergeq.cli.client;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
+import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a change until it is final, and reports each change of its progress. It outlasts any outage. */
 final class ChangeFollower {
-    private static final Duration POLL_WAIT = Duration.ofSeconds(1);
+    private static final Duration MIN_POLL_WAIT = Duration.ofSeconds(1);
+    private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(5);
+    private static final long FREQUENT_POLLING_MS = 60_000;
+
+    /** A fraction of the estimated latency. */
+    private static final double ESTIMATE_TOLERANCE = 0.15;
 
     private final QueueClient client;
     private final Consumer<String> progress;
+    private String previousReport = "";
+    private @Nullable String previousWarning;
+    private long reportedLatencyMs;
 
     ChangeFollower(QueueClient client, Consumer<String> progress) {
         this.client = client;
@@ -23,25 +34,48 @@ final class ChangeFollower {
     }
 
     ChangeDetail awaitVerdict(String id) {
-        String previousReport = "";
+        Duration wait = MIN_POLL_WAIT;
         while (true) {
-            String report;
             try {
-                ChangeDetail change = client.getChange(id, POLL_WAIT);
-                if (change.state().isFinal()) {
-                    return change;
+                ChangeExplanation explanation = client.explainChange(id, wait);
+                if (explanation.change().state().isFinal()) {
+                    return explanation.change();
                 }
-                report = describeProgress(change);
+                reportExplanation(explanation);
+                long ageMs = explanation.timeMs() - explanation.change().acceptedAtMs();
+                wait = ageMs < FREQUENT_POLLING_MS ? MIN_POLL_WAIT : MAX_POLL_WAIT;
             } catch (ApiException e) {
                 if (!e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
-                report = "retrying: " + e.getMessage();
+                String report = id + " retrying: " + e.getMessage();
+                if (!report.equals(previousReport)) {
+                    progress.accept(TerminalText.sanitizeText(report));
+                    previousReport = report;
+                }
             }
-            if (!report.equals(previousReport)) {
-                progress.accept(TerminalText.sanitizeText(id + " " + report));
-                previousReport = report;
-            }
+        }
+    }
+
+    /** Reports new progress, a new warning, or an estimate that has moved by more than {@link #ESTIMATE_TOLERANCE}. */
+    private void reportExplanation(ChangeExplanation explanation) {
+        ChangeDetail change = explanation.change();
+        String estimateText = ExplanationText.formatEstimate(explanation);
+        String report = change.id() + " " + describeProgress(change)
+                + (estimateText == null ? ". " + explanation.summary() : "");
+        long latencyMs =
+                explanation.estimate() == null ? 0 : explanation.estimate().landAtMs() - change.acceptedAtMs();
+        if (!report.equals(previousReport)
+                || Math.abs(latencyMs - reportedLatencyMs) > ESTIMATE_TOLERANCE * reportedLatencyMs) {
+            progress.accept(TerminalText.sanitizeText(estimateText == null ? report : report + "; " + estimateText));
+            previousReport = report;
+            reportedLatencyMs = latencyMs;
+        }
+        String warning = explanation.warning();
+        if (!Objects.equals(warning, previousWarning)) {
+            progress.accept(TerminalText.sanitizeText(
+                    change.id() + (warning == null ? " warning withdrawn" : " warning: " + warning)));
+            previousWarning = warning;
         }
     }
 

@@ -3,12 +3,11 @@ package io.mergeq.cli.client;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.cli.Table;
-import io.mergeq.core.HoldReason;
 import io.mergeq.core.MainlineRewrite;
 import java.time.Instant;
 import java.util.stream.Collectors;
 
-/** Describes the git remote, and why changes are held. */
+/** Describes the git remote. */
 final class MainlineText {
     private static final int SHORT_COMMIT_LENGTH = 12;
 
@@ -39,17 +38,6 @@ final class MainlineText {
         if (mainline.remoteError() != null) {
             fields.addRow("Remote error", mainline.remoteError().lines().collect(Collectors.joining(" ")));
         }
-    }
-
-    static String describeHold(HoldReason reason) {
-        return switch (reason) {
-            case MAINLINE_BROKEN -> "the mainline is broken";
-            case MAINLINE_UNVERIFIED -> "a direct push may have broken the mainline";
-            case MAINLINE_REWRITTEN -> "the mainline was rewritten";
-            case REWRITE_CONFLICT -> "it conflicts with the rewritten mainline";
-            case PARENT_HELD -> "its parent is held";
-            case GRAPH_EXTENDED -> "a direct push extended the build graph";
-        };
     }
 
     private static String shortenCommit(String commit) {

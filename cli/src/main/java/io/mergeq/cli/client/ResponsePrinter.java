@@ -11,6 +11,7 @@ import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.HoldText;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.VerdictDetail;
@@ -47,32 +48,40 @@ final class ResponsePrinter {
 
     void printChange(ChangeDetail change) {
         printResponse(change, writer -> {
-            Table fields = new Table("Change", change.id()).addRow("State", formatState(change));
-            if (!change.title().isEmpty()) {
-                fields.addRow("Title", change.title());
-            }
-            fields.addRow("Author", change.author())
-                    .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
-                    .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
-            BranchDetail branch = change.branch();
-            if (branch != null) {
-                if (branch.allTargetsReason() != null) {
-                    fields.addRow("", "all targets, because " + branch.allTargetsReason());
-                }
-                fields.addRow("Branch", branch.ref() + " at " + branch.commit());
-            }
-            if (change.parent() != null) {
-                fields.addRow("Parent", change.parent());
-            }
-            if (!change.state().isFinal()) {
-                fields.addRow("Dependencies", formatList(change.dependencies(), MAX_FIELD_VALUES));
-            }
-            fields.print(writer);
-            if (!change.builds().isEmpty()) {
-                writer.println();
-                createBuildTable(change).print(writer);
-            }
+            createChangeTable(change).print(writer);
+            printBuilds(change, writer);
         });
+    }
+
+    Table createChangeTable(ChangeDetail change) {
+        Table fields = new Table("Change", change.id()).addRow("State", formatState(change));
+        if (!change.title().isEmpty()) {
+            fields.addRow("Title", change.title());
+        }
+        fields.addRow("Author", change.author())
+                .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
+                .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
+        BranchDetail branch = change.branch();
+        if (branch != null) {
+            if (branch.allTargetsReason() != null) {
+                fields.addRow("", "all targets, because " + branch.allTargetsReason());
+            }
+            fields.addRow("Branch", branch.ref() + " at " + branch.commit());
+        }
+        if (change.parent() != null) {
+            fields.addRow("Parent", change.parent());
+        }
+        if (!change.state().isFinal()) {
+            fields.addRow("Dependencies", formatList(change.dependencies(), MAX_FIELD_VALUES));
+        }
+        return fields;
+    }
+
+    void printBuilds(ChangeDetail change, PrintWriter writer) {
+        if (!change.builds().isEmpty()) {
+            writer.println();
+            createBuildTable(change).print(writer);
+        }
     }
 
     void printLog(BuildLog log) {
@@ -172,7 +181,7 @@ final class ResponsePrinter {
             return formatEnum(change.state()) + " for " + duration + (change.urgent() ? ", urgent" : "")
                     + (change.holdReason() == null
                             ? ""
-                            : ", held because " + MainlineText.describeHold(change.holdReason()));
+                            : ", held because " + HoldText.describeHold(change.holdReason()));
         }
         String conflict = verdict.conflictsWith() == null ? "" : " (conflicts with " + verdict.conflictsWith() + ")";
         return formatEnum(change.state()) + " after " + duration + ": " + verdict.message() + conflict;

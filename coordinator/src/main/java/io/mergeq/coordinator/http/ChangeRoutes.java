@@ -50,7 +50,7 @@ final class ChangeRoutes {
         return readChange(id);
     }
 
-    private ChangeDetail readChange(ChangeId id) {
+    ChangeDetail readChange(ChangeId id) {
         ChangeDetail change = readChangeState(id);
         if (!hasRepository) {
             return change;

@@ -102,7 +102,9 @@ public final class HttpServer implements AutoCloseable {
         new HealthRoutes(service).registerRoutes(routes);
         new SubmissionRoutes(service, config.limits(), branches.isPresent()).registerRoutes(router);
         new BranchRoutes(service, config.limits(), branches).registerRoutes(router);
-        new ChangeRoutes(service, watcher, branches.isPresent()).registerRoutes(router);
+        ChangeRoutes changes = new ChangeRoutes(service, watcher, branches.isPresent());
+        changes.registerRoutes(router);
+        new ReportRoutes(service, watcher, changes, Clock.systemUTC()).registerRoutes(router);
         routes.get(
                 "/metrics",
                 context -> context.contentType(QueueMonitor.CONTENT_TYPE).result(monitor.formatMetrics()));

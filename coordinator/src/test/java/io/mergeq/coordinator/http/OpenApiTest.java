@@ -78,6 +78,7 @@ class OpenApiTest {
         checkExchange("GET /v1/changes/b?wait_ms=1", "", 200);
         server.service.applyCommand(
                 new Command.FinishBuild(new BuildId(1), new SessionId("s"), BuildReport.of(BuildResult.PASSED)));
+        checkExchange("GET /v1/changes/b/explanation?wait_ms=1", "", 200);
         checkExchange("POST /v1/queue/pause?control_version=0", "{'reason':'incident'}", 200);
         checkExchange("POST /v1/queue/resume?control_version=0", "", 409);
         checkExchange("POST /v1/queue/resume", "", 200);

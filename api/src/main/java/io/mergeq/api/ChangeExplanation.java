@@ -1,0 +1,67 @@
+package io.mergeq.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a change is in its state, and what is expected of it.
+ *
+ * @param timeMs the time of this explanation
+ * @param waitReason absent once the change is final
+ * @param summary the wait reason or the verdict, as text
+ * @param warning present while the change is more likely to fail than to land
+ * @param landProbability absent for a final or held change
+ * @param estimate absent for a final change, while the wait has no predictable end, and until a build duration is known
+ * @param blockingChain the dependency that is expected to resolve last, then the last one of that dependency, and so on
+ * @param graph the blocking chain, the nearest other dependencies and the change itself, in queue order
+ */
+public record ChangeExplanation(
+        ChangeDetail change,
+        long timeMs,
+        @Nullable WaitReason waitReason,
+        String summary,
+        @Nullable String warning,
+        @Nullable Double landProbability,
+        @Nullable Estimate estimate,
+        List<Blocker> blockingChain,
+        List<Node> graph) {
+    /** What a pending change waits for. */
+    public enum WaitReason {
+        HELD,
+        PAUSED,
+        REMOTE_ERROR,
+        LANDING,
+        DEPENDENCIES,
+        BUILDING,
+        NO_CAPACITY,
+        BUDGET
+    }
+
+    /**
+     * When the change lands if it does: the median, and the 10th and 90th percentiles.
+     *
+     * @param truncated whether only the nearest dependencies were considered, so that the change may land later
+     */
+    public record Estimate(long landAtMs, long earliestAtMs, long latestAtMs, boolean truncated) {}
+
+    /** A member of the blocking chain, with up to 5 of the targets that it shares with the change that it blocks. */
+    public record Blocker(Node change, List<String> sharedTargets) {}
+
+    /**
+     * A pending change.
+     *
+     * @param passed whether a passed build lands it if that build's assumptions hold
+     * @param building whether a build that can land it is running
+     * @param resolveAtMs the estimated time of its verdict
+     * @param dependencies those of its dependencies that are in the graph
+     */
+    public record Node(
+            String id,
+            String title,
+            String author,
+            double landProbability,
+            boolean passed,
+            boolean building,
+            @Nullable Long resolveAtMs,
+            List<String> dependencies) {}
+}

@@ -1,0 +1,96 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.VerdictDetail;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
+import java.io.PrintWriter;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code mergeq explain}. */
+@Command(name = "explain", description = "Show when a change will land and what it waits for, or why it failed.")
+public final class ExplainCommand implements Callable<Integer> {
+    private static final int MAX_SHARED_TARGETS = 2;
+
+    @Parameters(paramLabel = "ID", description = "The change to explain.")
+    private String id = "";
+
+    @Mixin
+    private ClientOptions clientOptions = new ClientOptions();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() {
+        ChangeExplanation explanation = new QueueClient(clientOptions.loadConfig()).explainChange(id, Duration.ZERO);
+        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
+        printer.printResponse(explanation, writer -> {
+            Table fields = printer.createChangeTable(explanation.change());
+            addRows(fields, explanation);
+            fields.print(writer);
+            printBlockingChain(explanation, writer);
+            printer.printBuilds(explanation.change(), writer);
+        });
+        return ExitStatus.SUCCESS;
+    }
+
+    private static void addRows(Table fields, ChangeExplanation explanation) {
+        VerdictDetail verdict = explanation.change().verdict();
+        if (verdict == null) {
+            Double probability = explanation.landProbability();
+            fields.addRow("Progress", explanation.summary());
+            addOptionalRow(fields, "Estimate", ExplanationText.formatEstimate(explanation));
+            addOptionalRow(
+                    fields,
+                    "Chance to land",
+                    probability == null ? null : ExplanationText.formatProbability(probability));
+            addOptionalRow(fields, "Warning", explanation.warning());
+        } else if (verdict.reason() != null) {
+            addOptionalRow(fields, "Failed build", verdict.build());
+            addOptionalRow(fields, "Failed target", verdict.target());
+            addOptionalRow(fields, "Conflicts with", verdict.conflictsWith());
+            if (verdict.build() != null && explanation.change().branch() != null) {
+                fields.addRow("Log", "mergeq logs --build " + verdict.build());
+            }
+        }
+    }
+
+    private static void addOptionalRow(Table fields, String name, @Nullable String value) {
+        if (value != null) {
+            fields.addRow(name, value);
+        }
+    }
+
+    private static void printBlockingChain(ChangeExplanation explanation, PrintWriter writer) {
+        if (explanation.blockingChain().isEmpty()) {
+            return;
+        }
+        Table table = new Table("BLOCKED BY", "THROUGH", "BUILD", "CHANCE", "VERDICT IN", "AUTHOR", "TITLE");
+        for (ChangeExplanation.Blocker blocker : explanation.blockingChain()) {
+            ChangeExplanation.Node change = blocker.change();
+            String unfinishedState = change.building() ? "running" : "waiting";
+            table.addRow(
+                    change.id(),
+                    TerminalText.formatList(blocker.sharedTargets(), MAX_SHARED_TARGETS),
+                    change.passed() ? "passed" : unfinishedState,
+                    ExplanationText.formatProbability(change.landProbability()),
+                    change.resolveAtMs() == null
+                            ? null
+                            : TerminalText.formatDuration(change.resolveAtMs() - explanation.timeMs()),
+                    change.author(),
+                    change.title());
+        }
+        writer.println();
+        table.print(writer);
+    }
+}

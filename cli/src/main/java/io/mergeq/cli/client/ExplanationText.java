@@ -1,0 +1,27 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.ChangeExplanation;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the predictions of an explanation. */
+final class ExplanationText {
+    private ExplanationText() {}
+
+    /** Returns the estimate relative to the explanation's time, or null if there is none. */
+    static @Nullable String formatEstimate(ChangeExplanation explanation) {
+        ChangeExplanation.Estimate estimate = explanation.estimate();
+        if (estimate == null) {
+            return null;
+        }
+        long nowMs = explanation.timeMs();
+        return "lands in about " + TerminalText.formatDuration(estimate.landAtMs() - nowMs) + " ("
+                + TerminalText.formatDuration(estimate.earliestAtMs() - nowMs) + " to "
+                + TerminalText.formatDuration(estimate.latestAtMs() - nowMs)
+                + (estimate.truncated() ? " or more)" : ")");
+    }
+
+    /** Formats a percentage from 1 to 99, because the outcome of a pending change is never certain. */
+    static String formatProbability(double probability) {
+        return Math.max(1, Math.min(99, Math.round(100 * probability))) + "%";
+    }
+}

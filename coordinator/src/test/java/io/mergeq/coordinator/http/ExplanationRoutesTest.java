@@ -1,0 +1,104 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.ChangeExplanation.WaitReason;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.Command;
+import io.mergeq.core.SessionId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ExplanationRoutesTest {
+    private static final SessionId SESSION = new SessionId("session");
+
+    @AutoClose
+    private final ServerFixture server = new ServerFixture();
+
+    private long buildCount;
+
+    @Test
+    void namesTheChainOfDependenciesAndTheirSharedTargets() {
+        submitChange("a", "x");
+        submitChange("unrelated", "z");
+        submitChange("b", "x", "y");
+        submitChange("c", "y");
+
+        ChangeExplanation explanation = explainChange("c");
+
+        assertThat(explanation.waitReason()).isEqualTo(WaitReason.NO_CAPACITY);
+        assertThat(explanation.estimate()).isNull();
+        assertThat(explanation.blockingChain())
+                .map(blocker -> blocker.change().id() + blocker.sharedTargets())
+                .containsExactly("b[y]", "a[x]");
+        assertThat(explanation.graph())
+                .map(node -> node.id() + node.dependencies())
+                .containsExactly("a[]", "b[a]", "c[b]");
+    }
+
+    @Test
+    void estimatesOnceADurationIsKnownAndUnlessLandingIsPaused() {
+        openSession();
+        submitChange("a", "x");
+        submitChange("b", "x");
+        assertThat(explainChange("b").estimate()).isNull();
+
+        runBuild("a", BuildResult.PASSED);
+        assertThat(explainChange("a").summary()).isEqualTo("Landed: build b1 passed");
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUDGET);
+        assertThat(explainChange("b").estimate()).isNotNull();
+
+        server.createClient("admin").getControls().pauseLanding("release freeze");
+        ChangeExplanation paused = explainChange("b");
+        assertThat(paused.waitReason()).isEqualTo(WaitReason.PAUSED);
+        assertThat(paused.summary()).contains("admin", "release freeze");
+        assertThat(paused.estimate()).isNull();
+    }
+
+    @Test
+    void warnsOfAProbableFailureBeforeTheVerdict() {
+        openSession();
+        submitChange("a", "x");
+        assertThat(explainChange("a").warning()).isNull();
+
+        runBuild("a", BuildResult.FAILED);
+        runBuild("a", BuildResult.FAILED);
+
+        ChangeExplanation explanation = explainChange("a");
+        assertThat(explanation.change().state()).isEqualTo(ChangeState.PENDING);
+        assertThat(explanation.warning()).isEqualTo("It will probably fail: build b2 failed.");
+    }
+
+    @Test
+    void refusesAnUnknownChangeWithoutWaiting() {
+        ServerFixture.assertErrorCode(
+                ErrorCode.NOT_FOUND, () -> server.client.explainChange("absent", Duration.ofSeconds(20)));
+    }
+
+    private void openSession() {
+        server.service.applyCommand(new Command.OpenSession(SESSION, "worker", 4));
+    }
+
+    private void submitChange(String id, String... targets) {
+        server.client.submitChange(ServerFixture.createRequest(id, targets));
+    }
+
+    private void runBuild(String id, BuildResult result) {
+        server.service.applyCommand(new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of()));
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(++buildCount), SESSION, BuildReport.of(result)));
+    }
+
+    private ChangeExplanation explainChange(String id) {
+        return server.client.explainChange(id, Duration.ZERO);
+    }
+}
