@@ -22,17 +22,16 @@ public record DependencySnapshot(List<Node> nodes, int slotCount, boolean trunca
      * @param paths its running and passed builds that can land it
      * @param backlogCount the number of earlier changes that await a build, less the free slots
      * @param durationMs the duration of a passed build
-     * @param firstFailureAtMs the end of its first failed build
      */
     public record Node(
             ChangeSpec spec,
-            long acceptedAtMs,
+
             double landProbability,
             List<Integer> dependencies,
             List<PathBuild> paths,
             int backlogCount,
             @Nullable Long durationMs,
-            @Nullable Long firstFailureAtMs) {
+            boolean hasFailedBuild) {
         public boolean isLikelyToLand() {
             return landProbability >= 0.5;
         }

@@ -3,20 +3,18 @@ package io.mergeq.planner.estimate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** A distribution of durations that is given by observations. */
+/** A distribution of build durations that is given by observations. */
 final class EmpiricalDistribution {
     /** A duration that has exceeded every observation continues for up to this fraction of its length. */
     private static final double MAX_OVERRUN_FRACTION = 0.5;
 
     private final long[] sortedValuesMs;
 
-    EmpiricalDistribution(List<OutcomeSample> samples, Function<OutcomeSample, @Nullable Long> getValueMs) {
+    EmpiricalDistribution(List<OutcomeSample> samples) {
         sortedValuesMs = samples.stream()
-                .flatMap(sample -> Stream.ofNullable(getValueMs.apply(sample)))
+                .flatMap(sample -> Stream.ofNullable(sample.durationMs()))
                 .mapToLong(Long::longValue)
                 .sorted()
                 .toArray();

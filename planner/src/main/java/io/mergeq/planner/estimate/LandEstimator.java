@@ -80,7 +80,7 @@ public final class LandEstimator {
     }
 
     private long samplePassTimeMs(Node node, List<Integer> failedDependencies, long pathKnownAtMs) {
-        long startMs = Math.max(pathKnownAtMs, sampleFundingTimeMs(node));
+        long startMs = Math.max(pathKnownAtMs, getFundingTimeMs(node));
         for (PathBuild path : node.paths()) {
             if (path.omittedDependencies().equals(failedDependencies)) {
                 if (path.passed()) {
@@ -94,15 +94,15 @@ public final class LandEstimator {
     }
 
     private long sampleFailure(Node node, int index) {
-        Long failedAtMs = node.firstFailureAtMs();
-        if (failedAtMs == null || node.isLikelyToLand()) {
+        long failedAtMs = nowMs;
+        if (!node.hasFailedBuild() || node.isLikelyToLand()) {
             long startMs = node.paths().isEmpty()
-                    ? sampleFundingTimeMs(node)
+                    ? getFundingTimeMs(node)
                     : node.paths().get(0).fundedAtMs();
             failedAtMs = Math.max(nowMs, startMs + sampleDurationMs(node));
         }
         detectedAtMs[index] = failedAtMs;
-        return failedAtMs + model.confirmationDelays.sampleValueMs(Math.max(0, nowMs - failedAtMs), random);
+        return failedAtMs;
     }
 
     private long sampleDurationMs(Node node) {
@@ -114,9 +114,8 @@ public final class LandEstimator {
         return model.getDurations(node.spec().targets().size()).sampleValueMs(elapsedMs, random);
     }
 
-    /** Returns the later of a recent funding delay's end and the time in which all slots serve the backlog. */
-    private long sampleFundingTimeMs(Node node) {
-        long backlogMs = node.backlogCount() * model.durations.getMedianMs() / snapshot.slotCount();
-        return Math.max(nowMs + backlogMs, node.acceptedAtMs() + model.fundingDelays.sampleValueMs(0, random));
+    /** Returns the time by which all slots together have served the backlog. */
+    private long getFundingTimeMs(Node node) {
+        return nowMs + node.backlogCount() * model.durations.getMedianMs() / snapshot.slotCount();
     }
 }

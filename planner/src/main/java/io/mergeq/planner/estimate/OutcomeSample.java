@@ -1,57 +1,33 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.BuildCompletion;
-import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.CancelReason;
 import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.Verdict;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the estimator learns from one final change. Its size does not depend on the change.
  *
  * @param durationMs the duration of its first passed build
- * @param fundingDelayMs the time from its acceptance to its first build that could land it
- * @param confirmationDelayMs the time from its first failed build to its rejection
  * @param flakeCount the size of {@link #findFlakes}
  */
 public record OutcomeSample(
-        boolean landed,
-        int targetCount,
-        @Nullable Long durationMs,
-        @Nullable Long fundingDelayMs,
-        @Nullable Long confirmationDelayMs,
-        int flakeCount) {
+        boolean landed, int targetCount, @Nullable Long durationMs, int flakeCount) {
+
     public static OutcomeSample of(ChangeOutcome outcome) {
-        Long durationMs = null;
-        Long fundingDelayMs = null;
-        Long confirmationDelayMs = null;
-        for (BuildRecord build : outcome.builds()) {
-            if (fundingDelayMs == null && build.spec().kind() != BuildKind.PROBE) {
-                fundingDelayMs = build.spec().fundedAtMs() - outcome.acceptedAtMs();
-            }
-            BuildCompletion completion = build.completion();
-            if (completion == null) {
-                continue;
-            }
-            if (durationMs == null && build.result() == BuildResult.PASSED) {
-                durationMs = completion.finishedAtMs() - build.spec().fundedAtMs();
-            }
-            if (confirmationDelayMs == null
-                    && build.result() == BuildResult.FAILED
-                    && outcome.verdict() instanceof Verdict.Failed) {
-                confirmationDelayMs = outcome.resolvedAtMs() - completion.finishedAtMs();
-            }
-        }
+        Long durationMs = outcome.builds().stream()
+                .filter(build -> build.result() == BuildResult.PASSED)
+                .findFirst()
+                .map(build -> Objects.requireNonNull(build.completion()).finishedAtMs()
+                        - build.spec().fundedAtMs())
+                .orElse(null);
         return new OutcomeSample(
                 outcome.isLanded(),
                 outcome.spec().targets().size(),
                 durationMs,
-                fundingDelayMs,
-                confirmationDelayMs,
                 findFlakes(outcome).size());
     }
 

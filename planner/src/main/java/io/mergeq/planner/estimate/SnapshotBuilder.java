@@ -94,15 +94,15 @@ final class SnapshotBuilder {
                 .toList();
         List<Build> builds = new ArrayList<>();
         Long durationMs = null;
-        Long firstFailureAtMs = null;
+        boolean hasFailedBuild = false;
         for (Build build : change.getConclusiveBuilds()) {
             long finishedAtMs =
                     Objects.requireNonNull(build.getRecord().completion()).finishedAtMs();
             if (build.getRecord().result() == BuildResult.PASSED) {
                 durationMs = finishedAtMs - build.getSpec().fundedAtMs();
                 builds.add(build);
-            } else if (firstFailureAtMs == null) {
-                firstFailureAtMs = finishedAtMs;
+            } else {
+                hasFailedBuild = true;
             }
         }
         builds.addAll(change.getRunningBuilds());
@@ -116,13 +116,12 @@ final class SnapshotBuilder {
                 .toList();
         return new Node(
                 change.getSpec(),
-                change.getAcceptedAtMs(),
                 planner.getLandProbability(change),
                 getIndexes(dependencies.stream()),
                 paths,
                 backlogCount,
                 durationMs,
-                firstFailureAtMs);
+                hasFailedBuild);
     }
 
     private List<Integer> getIndexes(Stream<PendingChange> changes) {

@@ -10,24 +10,17 @@ public final class TimingModel {
     /** The number of latest outcomes that a model uses. */
     public static final int SAMPLE_COUNT = 2_000;
 
-    /** Funding delays follow the current load, so they come from fewer outcomes. */
-    private static final int FUNDING_SAMPLE_COUNT = 200;
-
     private static final int MIN_SIZE_CLASS_SAMPLES = 20;
 
     final EmpiricalDistribution durations;
-    final EmpiricalDistribution fundingDelays;
-    final EmpiricalDistribution confirmationDelays;
     final double flakeProbability;
     private final Map<Integer, EmpiricalDistribution> durationsBySizeClass = new HashMap<>();
 
     /** Learns from {@code recentSamples}, which are ordered oldest first. */
     public TimingModel(List<OutcomeSample> recentSamples) {
-        List<OutcomeSample> samples = getLatestSamples(recentSamples, SAMPLE_COUNT);
-        durations = new EmpiricalDistribution(samples, OutcomeSample::durationMs);
-        fundingDelays = new EmpiricalDistribution(
-                getLatestSamples(samples, FUNDING_SAMPLE_COUNT), OutcomeSample::fundingDelayMs);
-        confirmationDelays = new EmpiricalDistribution(samples, OutcomeSample::confirmationDelayMs);
+        List<OutcomeSample> samples =
+                recentSamples.subList(Math.max(0, recentSamples.size() - SAMPLE_COUNT), recentSamples.size());
+        durations = new EmpiricalDistribution(samples);
         double flakeCount = samples.stream().mapToInt(OutcomeSample::flakeCount).sum();
         flakeProbability = flakeCount
                 / (1
@@ -35,8 +28,8 @@ public final class TimingModel {
                         + samples.stream().filter(OutcomeSample::landed).count());
         samples.stream()
                 .collect(Collectors.groupingBy(sample -> getSizeClass(sample.targetCount())))
-                .forEach((sizeClass, members) -> durationsBySizeClass.put(
-                        sizeClass, new EmpiricalDistribution(members, OutcomeSample::durationMs)));
+                .forEach((sizeClass, members) ->
+                        durationsBySizeClass.put(sizeClass, new EmpiricalDistribution(members)));
     }
 
     /** Returns the build durations of changes with about {@code targetCount} targets. */
@@ -47,9 +40,5 @@ public final class TimingModel {
 
     private static int getSizeClass(int targetCount) {
         return Integer.highestOneBit(targetCount);
-    }
-
-    private static List<OutcomeSample> getLatestSamples(List<OutcomeSample> samples, int count) {
-        return samples.subList(Math.max(0, samples.size() - count), samples.size());
     }
 }
