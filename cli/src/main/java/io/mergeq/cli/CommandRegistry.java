@@ -24,6 +24,8 @@ final class CommandRegistry {
         CLASS_NAMES.put("status", "client.StatusCommand");
         CLASS_NAMES.put("explain", "client.ExplainCommand");
         CLASS_NAMES.put("list", "client.ListCommand");
+        CLASS_NAMES.put("statistics", "client.StatisticsCommand");
+        CLASS_NAMES.put("web", "client.WebCommand");
         CLASS_NAMES.put("logs", "client.LogsCommand");
         CLASS_NAMES.put("cancel", "client.CancelCommand");
         CLASS_NAMES.put("replay", "replay.ReplayCommand");

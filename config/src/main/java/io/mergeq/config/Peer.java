@@ -20,7 +20,7 @@ public record Peer(String id, HostPort grpcAddress, HostPort httpAddress) {
         return new YamlDocument().put("id", id).put("grpc_address", grpcAddress).put("http_address", httpAddress);
     }
 
-    URI getHttpUrl(boolean usesTls) {
+    public URI getHttpUrl(boolean usesTls) {
         return URI.create((usesTls ? "https://" : "http://") + httpAddress);
     }
 }

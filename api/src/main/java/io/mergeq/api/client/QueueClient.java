@@ -15,6 +15,7 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.NodeStatus;
+import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
@@ -119,6 +120,10 @@ public final class QueueClient {
     public BuildLog getBuildLog(String build) {
         return transport.sendRequest(
                 ApiRequest.createGet("/v1/builds/" + BuildLog.parseBuildId("build", build) + "/log"), BuildLog.class);
+    }
+
+    public QueueStatistics getStatistics() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/statistics"), QueueStatistics.class);
     }
 
     public QueueSummary getQueueSummary() {

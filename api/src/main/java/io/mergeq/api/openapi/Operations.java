@@ -13,16 +13,20 @@ import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ControlPage;
+import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.NodeStatus;
 import io.mergeq.api.PauseRequest;
+import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.UrgencyRequest;
+import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.Operation.Parameter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +82,22 @@ final class Operations {
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
             createGet("/v1/builds/{id}/log", "getBuildLog", "Read the log of a finished build", BuildLog.class),
             createGet("/v1/queue", "getQueue", "Summarize the queue", QueueSummary.class),
+            createGet(
+                    "/v1/statistics",
+                    "getStatistics",
+                    "Read latency, budget and target statistics",
+                    QueueStatistics.class),
+            createGet(
+                    "/v1/change-search",
+                    "searchChanges",
+                    "Search the pending changes and the latest final ones",
+                    ChangeSearchPage.class,
+                    createQuery("query", String.class, "Text in the id, title, author or a pending change's targets"),
+                    createQuery("state", ChangeState.class, "Only changes in this state"),
+                    createQuery("offset", int.class, "The number of matches to skip"),
+                    LIMIT),
+            createGet("/v1/user", "getUser", "Identify the token's user", UserDetail.class),
+            createGet("/v1/coordinators", "listCoordinators", "Read every coordinator's status", CoordinatorList.class),
             createGet("/v1/cluster", "getCluster", "List the workers", ClusterStatus.class),
             createGet("/v1/events", "listEvents", "Read the event log", EventPage.class, EVENT_CURSOR, LIMIT, WAIT),
             createGet(

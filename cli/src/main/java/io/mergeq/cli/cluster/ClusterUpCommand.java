@@ -68,6 +68,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                             "%nFor client commands, set --config or MERGEQ_CONFIG to %s%n",
                             directory.getClientConfigFile());
         }
+        if (!output.isJson()) {
+            output.getWriter().printf("%nFor the web page, open the URL that 'mergeq web' prints.%n");
+        }
         return ExitStatus.SUCCESS;
     }
 

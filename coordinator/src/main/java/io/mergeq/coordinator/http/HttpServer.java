@@ -51,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
         eventStreams = new EventStreamRoutes(service);
         javalin = Javalin.create(settings -> {
             configureServer(settings, config);
+            WebPage.registerFiles(settings);
             registerRoutes(settings.routes, config, service, logs, branches);
         });
     }
@@ -113,6 +114,7 @@ public final class HttpServer implements AutoCloseable {
         eventStreams.registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new BackupRoutes(new BackupWriter(service, config, Clock.systemUTC())).registerRoutes(router);
+        new CoordinatorRoutes(config).registerRoutes(router);
         new QueueRoutes(service).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);

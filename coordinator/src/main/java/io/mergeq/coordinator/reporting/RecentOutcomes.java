@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.reporting;
 
+import com.google.common.collect.Lists;
 import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
@@ -27,6 +28,11 @@ public final class RecentOutcomes {
 
     public RecentOutcomes(Supplier<HistoryReader> history) {
         this.history = history;
+    }
+
+    /** Returns the latest final changes, newest first. */
+    public List<FinalChangeSummary> listChanges() {
+        return Lists.reverse(getDigests()).stream().map(OutcomeDigest::summary).toList();
     }
 
     /** Returns the latest final changes, oldest first. */

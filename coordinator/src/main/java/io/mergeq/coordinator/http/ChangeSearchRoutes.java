@@ -1,0 +1,106 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ChangeSearchPage;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.reporting.RecentOutcomes;
+import io.mergeq.coordinator.storage.FinalChangeSummary;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.FinalChange;
+import java.time.Clock;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Searches the pending changes and the latest final ones, outside the state thread. */
+final class ChangeSearchRoutes {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+
+    private final QueueService service;
+    private final RecentOutcomes outcomes;
+    private final Clock clock;
+
+    private record Candidate(ChangeSummary summary, List<String> targets) {
+        boolean matchesText(Predicate<String> filter) {
+            return filter.test(summary.id())
+                    || filter.test(summary.title())
+                    || filter.test(summary.author())
+                    || targets.stream().anyMatch(filter);
+        }
+    }
+
+    ChangeSearchRoutes(QueueService service, RecentOutcomes outcomes, Clock clock) {
+        this.service = service;
+        this.outcomes = outcomes;
+        this.clock = clock;
+    }
+
+    void registerRoutes(ApiRouter router) {
+        router.addGet("/v1/change-search", this::searchChanges);
+    }
+
+    private ChangeSearchPage searchChanges(ApiCall call) {
+        call.checkParameterNames("query", "state", "offset", "limit");
+        String query = Objects.requireNonNullElse(call.findParameter("query"), "");
+        ChangeState state = call.findEnumParameter("state", ChangeState.class);
+        long offset = call.getLongParameter("offset", 0, 0, Integer.MAX_VALUE);
+        long limit = call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+        Predicate<String> filter = Pattern.compile(
+                        query, Pattern.LITERAL | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
+                .asPredicate();
+        List<ChangeSummary> matches = listCandidates(query).stream()
+                .filter(candidate ->
+                        (state == null || candidate.summary().state() == state) && candidate.matchesText(filter))
+                .map(Candidate::summary)
+                .toList();
+        return new ChangeSearchPage(
+                clock.millis(),
+                matches.size(),
+                matches.stream().skip(offset).limit(limit).toList());
+    }
+
+    /** Returns the pending changes, the latest final ones, and a final change of any age whose id is {@code query}. */
+    private Collection<Candidate> listCandidates(String query) {
+        // A change that becomes final between two reads is in both, so the later one replaces the earlier.
+        Map<String, Candidate> candidates = new LinkedHashMap<>();
+        service.readState((queue, planner) -> queue.getPendingAndHeldChanges().stream()
+                        .map(change -> new Candidate(
+                                ChangeMapper.toSummary(change), change.getSpec().targets()))
+                        .toList())
+                .join()
+                .forEach(candidate -> candidates.put(candidate.summary().id(), candidate));
+        for (FinalChangeSummary change : outcomes.listChanges()) {
+            candidates.put(change.id().value(), new Candidate(ChangeMapper.toSummary(change), List.of()));
+        }
+        FinalChange exactMatch = query.isEmpty() ? null : service.getHistory().findChange(new ChangeId(query));
+        if (exactMatch != null) {
+            candidates.put(query, new Candidate(summarizeOutcome(exactMatch.outcome()), List.of()));
+        }
+        return candidates.values();
+    }
+
+    private static ChangeSummary summarizeOutcome(ChangeOutcome outcome) {
+        ChangeSpec spec = outcome.spec();
+        return new ChangeSummary(
+                spec.id().value(),
+                ChangeState.of(outcome.verdict().state()),
+                null,
+                outcome.sequence(),
+                false,
+                spec.author(),
+                spec.title(),
+                outcome.acceptedAtMs(),
+                outcome.resolvedAtMs(),
+                spec.targets().size(),
+                0,
+                0);
+    }
+}

@@ -1,0 +1,12 @@
+// Tick values for an axis of durations.
+
+const STEPS_S = [0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200];
+const DAY_S = 86400;
+const MAX_INTERVAL_COUNT = 5;
+
+/** Returns at least two round durations, from 0 to at least `maxMs`. */
+export function computeTicksMs(maxMs) {
+  const minStepS = maxMs / 1000 / MAX_INTERVAL_COUNT;
+  const stepMs = 1000 * (STEPS_S.find((stepS) => stepS >= minStepS) ?? Math.ceil(minStepS / DAY_S) * DAY_S);
+  return Array.from({ length: Math.max(1, Math.ceil(maxMs / stepMs)) + 1 }, (_, index) => index * stepMs);
+}

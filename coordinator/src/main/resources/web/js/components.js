@@ -1,0 +1,68 @@
+// The elements that several views share.
+
+import { createElement } from "./dom.js";
+import { formatChangePath, formatCount, formatEnum } from "./format.js";
+
+const MAX_VISIBLE_ITEMS = 4;
+const MAX_COLLAPSED_ITEMS = 200;
+
+export const createNote = (...content) => createElement("p", { class: "muted" }, content);
+export const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatEnum(state));
+export const createLegend = (tone, label = formatEnum(tone)) =>
+  createElement("span", { class: `legend ${tone}` }, label);
+export const createBanner = (tone, ...content) => createElement("p", { class: `banner ${tone}` }, content);
+export const createGroup = (layout, ...content) => createElement("div", { class: layout }, content);
+export const createButton = (label, onclick, disabled = false) =>
+  createElement("button", { type: "button", onclick, disabled }, label);
+export const createChangeLink = (id) => createElement("a", { href: `#/${formatChangePath(id)}` }, id);
+
+export function createCard(title, ...content) {
+  return createElement("section", { class: "card" }, createElement("h2", {}, title), content);
+}
+
+export function createMetric(label, value, detail) {
+  return createGroup("card metric", createNote(label), createElement("strong", {}, value), createNote(detail));
+}
+
+export function createChangeBadges(change) {
+  return [createBadge(change.hold_reason ? "held" : change.state), change.urgent && createBadge("urgent")];
+}
+
+/** Creates a table. `columns` maps each heading to a function from a row to the content of its cell. */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) {
+    return createNote(emptyText);
+  }
+  const createCell = (content) => createElement("td", { title: typeof content === "string" && content }, content);
+  const createRow = (row) =>
+    createElement(
+      "tr",
+      {},
+      Object.values(columns).map((getContent) => createCell(getContent(row))),
+    );
+  const headings = Object.keys(columns).map((heading) => createElement("th", { scope: "col" }, heading));
+  const head = createElement("thead", {}, createElement("tr", {}, headings));
+  return createGroup("scroll", createElement("table", {}, head, createElement("tbody", {}, rows.map(createRow))));
+}
+
+/** Creates a description list of the entries of `fields` that have a value. */
+export function createFieldList(fields) {
+  const createField = ([name, value]) => value && [createElement("dt", {}, name), createElement("dd", {}, value)];
+  return createElement("dl", {}, Object.entries(fields).map(createField));
+}
+
+/** Creates a comma-separated list in which all but the first items are collapsed. */
+export function createInlineList(items, createItem = String) {
+  const joinItems = (start, end) => items.slice(start, end).map((item, index) => [index > 0 && ", ", createItem(item)]);
+  const collapsedCount = items.length - MAX_VISIBLE_ITEMS;
+  const collapsed =
+    collapsedCount > 0 &&
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, `${formatCount(collapsedCount)} more`),
+      joinItems(MAX_VISIBLE_ITEMS, MAX_VISIBLE_ITEMS + MAX_COLLAPSED_ITEMS),
+      collapsedCount > MAX_COLLAPSED_ITEMS && ", …",
+    );
+  return items.length === 0 ? "–" : createGroup("list", joinItems(0, MAX_VISIBLE_ITEMS), collapsed);
+}

@@ -1,0 +1,81 @@
+// The overview: totals, latency, budget, changes and targets.
+
+import { createQueueAlerts } from "../alerts.js";
+import { getJson } from "../api.js";
+import { createBudgetChart } from "../charts/budget.js";
+import { createLatencyChart } from "../charts/latency.js";
+import { createCard, createGroup, createMetric, createTable } from "../components.js";
+import { updateChildren } from "../dom.js";
+import { formatCount, formatDuration } from "../format.js";
+import { createChangeList } from "./change-list.js";
+
+function createTotals(queue, latency) {
+  const createLatencyMetric = (name) =>
+    latency
+      ? createMetric(
+          `Latency ${name}`,
+          formatDuration(latency[`${name}_ms`]),
+          `last ${formatCount(latency.landed_count)} landed`,
+        )
+      : createMetric(`Latency ${name}`, "–", "nothing landed recently");
+  return createGroup(
+    "columns",
+    createMetric(
+      "Pending",
+      formatCount(queue.pending_count),
+      queue.landing_pause ? "landing is paused" : "changes in the queue",
+    ),
+    createMetric(
+      "Builds",
+      formatCount(queue.running_build_count + queue.cancelling_build_count),
+      `of a budget of ${formatCount(queue.budget)}`,
+    ),
+    createLatencyMetric("p50"),
+    createLatencyMetric("p99"),
+    createMetric(
+      "Landed",
+      formatCount(queue.landed_count),
+      `${formatCount(queue.failed_count)} failed, ${formatCount(queue.cancelled_count)} cancelled`,
+    ),
+  );
+}
+
+function createTargetCards({ contended_targets, flaky_targets }) {
+  const contendedTable = createTable(contended_targets, "No two pending changes share a target.", {
+    Target: (row) => row.target,
+    Pending: (row) => formatCount(row.pending_count),
+    Dependencies: (row) => formatCount(row.dependency_count),
+  });
+  const flakyTable = createTable(flaky_targets, "No recent flake named a target.", {
+    Target: (row) => row.target,
+    Flakes: (row) => formatCount(row.flake_count),
+    "Landed changes": (row) => formatCount(row.landed_count),
+  });
+  return [
+    createCard("Targets that cause the most dependencies", contendedTable),
+    createCard("Flakiest targets", flakyTable),
+  ];
+}
+
+export function createQueueView() {
+  const overview = createGroup("stack");
+  const targets = createGroup("stack");
+  const changeList = createChangeList();
+  return {
+    title: "Queue",
+    element: createGroup("stack", overview, createGroup("split", changeList.element, targets)),
+    fetchData: () => Promise.all([getJson("queue"), getJson("statistics"), changeList.fetchData()]),
+    renderData([queue, statistics, changePage]) {
+      const latencyCard = createCard("Submit-to-land latency", createLatencyChart(statistics.latency_history));
+      const budgetCard = createCard("Budget use", createBudgetChart(statistics.budget_use, queue));
+      updateChildren(
+        overview,
+        createQueueAlerts(queue),
+        createTotals(queue, statistics.latency),
+        createGroup("split", latencyCard, budgetCard),
+      );
+      updateChildren(targets, createTargetCards(statistics));
+      changeList.renderData(changePage);
+    },
+  };
+}
