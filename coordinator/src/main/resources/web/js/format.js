@@ -6,7 +6,9 @@ export const formatDateTime = (timeMs) =>
   new Date(timeMs).toLocaleString([], { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" });
 export const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString([], { hourCycle: "h23" });
 export const formatChangePath = (id) => `changes/${encodeURIComponent(id)}`;
-export const truncateText = (text, maxLength) => (text.length > maxLength ? `${text.slice(0, maxLength - 1)}…` : text);
+
+/** Shortens `text` from its start, because the ids of related changes differ at their end. */
+export const truncateText = (text, maxLength) => (text.length > maxLength ? `…${text.slice(1 - maxLength)}` : text);
 
 /** Formats a percentage from 1 to 99, because the outcome of a pending change is never certain. */
 export const formatProbability = (probability) => `${Math.max(1, Math.min(99, Math.round(100 * probability)))}%`;

@@ -1,13 +1,13 @@
-// A change's dependency graph. The change is on the left, and each dependency is right of its dependents.
+// A change's dependency graph. The change is on the left, and each column holds dependencies of the previous one.
 
 import { createSvgElement } from "../dom.js";
 import { formatChangePath, formatProbability, truncateText } from "../format.js";
 
-const NODE = { width: 132, height: 42 };
-const COLUMN_WIDTH = 180;
+const NODE = { width: 150, height: 42 };
+const COLUMN_WIDTH = 186;
 const ROW_HEIGHT = 56;
 const MARGIN = 3;
-const MAX_ID_LENGTH = 14;
+const MAX_ID_LENGTH = 16;
 
 export function getNodeState(node) {
   if (node.passed) {
@@ -18,9 +18,11 @@ export function getNodeState(node) {
 
 /** Maps each id to its coordinates. The members of `chain` get the first row. */
 function computePositions(nodes, chain) {
-  const columns = new Map(nodes.map((node) => [node.id, 0]));
+  const columns = new Map(chain.map((id, index) => [id, index]));
   for (const node of nodes.toReversed()) {
-    node.dependencies.forEach((id) => columns.set(id, Math.max(columns.get(id), columns.get(node.id) + 1)));
+    for (const id of node.dependencies.filter((dependency) => !chain.includes(dependency))) {
+      columns.set(id, Math.min(columns.get(id) ?? Infinity, columns.get(node.id) + 1));
+    }
   }
   const rowCounts = [];
   return new Map(
@@ -59,9 +61,9 @@ export function createDependencyGraph({ change, graph, blocking_chain }) {
   const chain = [change.id, ...blocking_chain.map((blocker) => blocker.change.id)];
   const positions = computePositions(graph, chain);
   const edges = graph.map((node) =>
-    node.dependencies.map((id) =>
-      createEdge(positions.get(node.id), positions.get(id), chain[chain.indexOf(id) - 1] === node.id),
-    ),
+    node.dependencies
+      .filter((id) => positions.get(id).x === positions.get(node.id).x + COLUMN_WIDTH)
+      .map((id) => createEdge(positions.get(node.id), positions.get(id), chain[chain.indexOf(id) - 1] === node.id)),
   );
   const nodes = graph.map((node) => createNode(node, positions.get(node.id), node.id === change.id));
   const getExtent = (axis) => Math.max(...[...positions.values()].map((position) => position[axis])) + MARGIN;

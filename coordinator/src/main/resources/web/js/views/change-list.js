@@ -42,7 +42,7 @@ function createResults({ changes, match_count, time_ms }) {
         : "No changes yet. Submit one with mergeq submit.",
       {
         Change: (change) => createChangeLink(change.id),
-        Title: (change) => change.title || "–",
+        ...(changes.some((change) => change.title) && { Title: (change) => change.title }),
         Author: (change) => change.author,
         State: createChangeBadges,
         "In queue": (change) => formatDuration((change.resolved_at_ms ?? time_ms) - change.accepted_at_ms),

@@ -70,10 +70,9 @@ function createExplanation(explanation, user) {
         `${countBuilds("passed")} passed, ${countBuilds("failed")} failed`,
       ),
     ),
-    change.verdict
-      ? createDetailCard(change)
-      : createGroup("split", createDependencyCard(explanation), createDetailCard(change)),
+    explanation.graph.length > 0 && createDependencyCard(explanation),
     createBuildCard(change, endMs),
+    createDetailCard(change),
   ];
 }
 

@@ -78,6 +78,7 @@ final class ChangeSearchRoutes {
                 .join()
                 .forEach(candidate -> candidates.put(candidate.summary().id(), candidate));
         for (FinalChangeSummary change : outcomes.listChanges()) {
+            candidates.remove(change.id().value());
             candidates.put(change.id().value(), new Candidate(ChangeMapper.toSummary(change), List.of()));
         }
         FinalChange exactMatch = query.isEmpty() ? null : service.getHistory().findChange(new ChangeId(query));

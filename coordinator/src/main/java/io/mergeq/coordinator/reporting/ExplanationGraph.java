@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ExplanationGraph {
     private static final int MAX_CHAIN_LENGTH = 12;
     private static final int MAX_NODES = 20;
+    private static final int MAX_BRANCHES = 3;
     private static final int MAX_SHARED_TARGETS = 5;
 
     private final List<DependencySnapshot.Node> nodes;
@@ -36,7 +37,7 @@ final class ExplanationGraph {
         for (int position = 0; position < selected.size(); position++) {
             selected.addAll(sortDependencies(selected.get(position))
                     .filter(index -> !selected.contains(index))
-                    .limit(MAX_NODES - selected.size())
+                    .limit(Math.min(MAX_BRANCHES, MAX_NODES - selected.size()))
                     .toList());
         }
     }

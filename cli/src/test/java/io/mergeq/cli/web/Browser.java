@@ -1,0 +1,113 @@
+package io.mergeq.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.mergeq.cli.testing.CommandProcess;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.jspecify.annotations.Nullable;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium. Every operation waits until the page permits it. */
+final class Browser implements AutoCloseable {
+    final ChromeDriver driver;
+
+    Browser(Path profileDirectory) {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(requireProgram("chromium"))
+                .addArguments(
+                        "--headless",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--disable-dev-shm-usage",
+                        "--no-first-run",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-sync",
+                        "--no-proxy-server",
+                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                        "--window-size=1400,1000",
+                        "--user-data-dir=" + profileDirectory);
+        if (new UnixSystem().getUid() == 0) {
+            // Chromium does not start as root with its sandbox.
+            options.addArguments("--no-sandbox");
+        }
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(requireProgram("chromedriver"))
+                        .build(),
+                options);
+    }
+
+    static boolean isInstalled() {
+        return findProgram("chromium").isPresent()
+                && findProgram("chromedriver").isPresent();
+    }
+
+    /** Waits until the first element that matches {@code selector} shows every one of {@code expectedTexts}. */
+    void waitForText(String selector, String... expectedTexts) {
+        retryOperation(
+                () -> assertThat(driver.findElement(By.cssSelector(selector)).getText())
+                        .contains(expectedTexts));
+    }
+
+    void waitForCount(String selector, int expectedCount) {
+        retryOperation(
+                () -> assertThat(driver.findElements(By.cssSelector(selector))).hasSize(expectedCount));
+    }
+
+    void clickElement(String text) {
+        retryOperation(() ->
+                driver.findElement(By.xpath("(//a|//button)[.='" + text + "']")).click());
+    }
+
+    /** Replaces the value of an input. A line feed in {@code text} submits its form. */
+    void enterText(String selector, String text) {
+        retryOperation(() -> driver.findElement(By.cssSelector(selector)).clear());
+        driver.findElement(By.cssSelector(selector)).sendKeys(text);
+    }
+
+    /** Clicks the button with {@code label}, and confirms its dialog, with {@code input} unless that is null. */
+    void applyAction(String label, @Nullable String input) {
+        clickElement(label);
+        if (input != null) {
+            enterText("dialog input", input);
+        }
+        driver.findElement(By.cssSelector("dialog .primary")).click();
+        waitForCount("dialog", 0);
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private static void retryOperation(Runnable operation) {
+        Awaitility.await()
+                .atMost(CommandProcess.TIMEOUT)
+                .pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
+                .untilAsserted(operation::run);
+    }
+
+    private static File requireProgram(String name) {
+        return findProgram(name).orElseThrow(() -> new AssertionError(name + " is not on PATH"));
+    }
+
+    private static Optional<File> findProgram(String name) {
+        return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+                .map(directory -> new File(directory, name))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+}

@@ -1,0 +1,39 @@
+# Estimating land times
+
+## Problem
+
+A change's latency depends on its dependencies more than on its own build. On `peak`, even the run's true median latency,
+used as a constant guess, is wrong by about 100% at the 90th percentile. The estimate must also work on followers, which
+run no planning rounds, and must not hold the state thread.
+
+## Design
+
+The state thread copies at most 400 changes. The request thread runs 200 trials on the copy, each of which samples outcomes
+from the planner's probabilities and durations from recent changes. Sampling captures that dependencies share ancestors
+and that one unexpected outcome restarts a build. No analytic or regression estimator was built.
+
+## Options measured
+
+Median error at submission and after 20 minutes, on seeds 1 and 2:
+
+| Variant | `peak` | `overload` |
+| --- | --- | --- |
+| Constant: the run's median latency | 15.7%, 13.4% | 30.0%, 26.6% |
+| Trials that also sample recent funding delays and failure confirmation delays | 14.2%, 10.5% | 23.9%, 15.5% |
+| Without the funding delay | 14.1%, 10.8% | 23.0%, 15.7% |
+| Without the confirmation delay | 12.2%, 5.4% | 18.7%, 9.6% |
+| The median of each delay instead of a sample | 11.9%, 6.9% | 20.6%, 12.6% |
+| Without both (chosen) | 12.1%, 5.4% | 19.9%, 10.5% |
+
+The last row ran on a later revision, where the constant's errors at submission were 15.0% and 31.8%, so its small
+differences from the other rows mean little. The documented figures use other seeds.
+
+The wrong guess was that more learned distributions would help: the first version overestimated by 11% on `peak`. The
+likely cause is that an observed confirmation delay includes waiting for dependencies, which the trials count again. The
+chosen variant is the simplest of the three that are about equal.
+
+## What remains
+
+The estimate at submission is too late by 7% on `peak` and by 16% on `flaky`, where the constant has the lower median error
+for the first 20 minutes. Trials do not model the hedges and alternative paths that the planner will fund, which is the
+untested explanation. On `overload` it is 12% too early; the backlog term assumes one build per waiting change.
