@@ -52,7 +52,10 @@ class Cluster:
             role = name.split("-")[0]
             with (self.directory / name / "console.log").open("ab") as log:
                 command = [str(self._executable), role, "--config", str(self.directory / name / f"{role}.yaml")]
-                self._processes[name] = subprocess.Popen(command, env=self._environment, stdout=log, stderr=log)
+                # In the audit's process group, a paused node would get SIGHUP when the invoking shell exits.
+                self._processes[name] = subprocess.Popen(
+                    command, env=self._environment, stdout=log, stderr=log, start_new_session=True
+                )
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for name in names:
