@@ -39,3 +39,14 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 | No page said that lost builds can fail a change, or that a mainline check has the head `(mainline)` | Document | Added to `docs/builds.md` and `docs/workers.md` |
 | 105 of 482 builds seemed to run about 0.1 s past their slot's release. The queue's clock was 0.11 to 0.15 s behind the wall clock until the next election; nothing promises that they agree | Checker | The release time is now when a client first received the event, from one long poll per coordinator. The tolerance fell from 100 ms to 20 ms |
 | With seed 2, 6 of 128 slots returned about 12 s late before any injected fault. The leader lost its quorum four times in 12 s, and the load average was 117 on 32 cores 80 s later | Environment: P5 assumes a quorum | The check is unchanged. A cluster that is starved of CPU at start is unavailable for tens of seconds |
+| With seed 1 at a load average of 90 to 155, 21 of 60 refunds took over 2 s while the cluster went through four terms in 12 s. In git mode one fault's restarts took 113 s, and the run aborted when a submission had no definite response for 120 s, so its record was not checked | Environment, as above | The limits are unchanged. Whether a longer `election_timeout` keeps a starved cluster available was not measured |
+| A paused worker exited with status 129 when the shell that had started the audit ended | Driver: an orphaned process group with a stopped member gets SIGHUP | Nodes start in their own sessions |
+
+## Review of two changes to `fault-test` and `verify`
+
+- `1949978` replaced a fixed drain time with a progress timeout. The old limit was wrong, because the backlog grows with the
+  run. The new one was less strict: one verdict every 3 minutes passed, for any length of time. The overall deadline is back
+  beside the progress timeout, as the old 4 workload hours plus 3 s, the mean arrival interval, for each remaining change.
+- `5d80ccb` ignores builds without a recorded stop while the cluster is busy. Every fault test verifies a saved log, which counts
+  as ended, so those are as strict as before. `verify` on a busy cluster now misses an excess of builds that still run or whose
+  worker was killed; repeat it once the queue is idle.

@@ -36,6 +36,12 @@ final class RecordedLoad {
 
     private static final Duration MIN_PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
+    /** The workload time in which all changes must become final once the faults have ended, without a backlog. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofHours(4);
+
+    /** The mean interval between arrivals at peak load, which the queue must sustain while it drains. */
+    private static final Duration DRAIN_TIME_PER_CHANGE = Duration.ofSeconds(3);
+
     @Option(
             names = "--seed",
             paramLabel = "N",
@@ -88,14 +94,25 @@ final class RecordedLoad {
             tasks.startTask(() -> {
                 faults.run();
                 long finalCount = countFinalChanges(client);
-                while (!replayEnded.await(progressTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
+                long backlogCount = Math.max(
+                        client.getQueueSummary().pendingCount(),
+                        workload.changes().size() - finalCount);
+                long deadlineNanos =
+                        System.nanoTime() + computeDrainTimeout(backlogCount).toNanos();
+                while (!replayEnded.await(
+                        Math.min(progressTimeout.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
                     long previousCount = finalCount;
                     finalCount = countFinalChanges(client);
-                    if (finalCount == previousCount) {
+                    boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
+                    if (isOverdue || finalCount == previousCount) {
                         EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
                         throw new CommandException(
                                 ExitStatus.NEGATIVE_RESULT,
-                                "no change became final in " + progressTimeout.toSeconds() + " s");
+                                isOverdue
+                                        ? "the queue did not drain " + backlogCount + " changes in "
+                                                + computeDrainTimeout(backlogCount)
+                                                        .toSeconds() + " s"
+                                        : "no change became final in " + progressTimeout.toSeconds() + " s");
                     }
                 }
             });
@@ -105,6 +122,11 @@ final class RecordedLoad {
         Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), progressTimeout);
         EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
         return Objects.requireNonNull(result.get());
+    }
+
+    private Duration computeDrainTimeout(long backlogCount) {
+        Duration workloadTime = DRAIN_TIMEOUT.plus(DRAIN_TIME_PER_CHANGE.multipliedBy(backlogCount));
+        return Collections.max(List.of(MIN_PROGRESS_TIMEOUT, workloadTime.dividedBy(speedup)));
     }
 
     private static long countFinalChanges(QueueClient client) {
