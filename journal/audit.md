@@ -34,6 +34,7 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 | Observation | At fault | Resolution |
 | --- | --- | --- |
 | A final change showed builds as `cancelling` forever, 262 of 2,028 in one run. The history stores builds as they were at the verdict | System | The response now consults the slot ledger and says `finished`; `ReadRoutesTest` covers it. Such a build's result and finish time are still only in the event log |
+| One of 5,747 reads was a list page that showed a change as pending and a later verdict as final. Pending and final changes were read at different instants | System | The history query now ends at the length that it had when the pending changes were read; `ReadRoutesTest` covers it |
 | Pins remained 45 s after the queue emptied. They belonged to interrupted submissions, and expire after 14 minutes | Document | `docs/git.md` says so. The check now requires a created and deleted pin per change; it does not wait for the expiry |
 | 18 of 155 failed changes had one failed build of their own. The second failure may be a dependent's, which no page said | Checker and document | The check requires two failed builds that include the change, both before the verdict, and still requires a real defect. `docs/builds.md` has the rule |
 | No page said that lost builds can fail a change, or that a mainline check has the head `(mainline)` | Document | Added to `docs/builds.md` and `docs/workers.md` |

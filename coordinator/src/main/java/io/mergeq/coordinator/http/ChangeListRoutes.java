@@ -14,8 +14,6 @@ import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueView;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +31,9 @@ final class ChangeListRoutes {
         router.addGet("/v1/changes", this::listChanges);
     }
 
+    /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
+    private record QueueRead(List<ChangeSummary> pending, long finalCount) {}
+
     private ChangePage listChanges(ApiCall call) {
         call.checkParameterNames("state", "author", "target", "cursor", "limit");
         ChangeFilter filter = parseFilter(call);
@@ -40,9 +41,13 @@ final class ChangeListRoutes {
         int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
         // This read also makes the history query linearizable.
-        List<ChangeSummary> pending = service.readState(
-                        (queue, planner) -> listPendingChanges(queue, filter, cursor, limit + 1))
+        QueueRead read = service.readState((queue, planner) -> new QueueRead(
+                        listPendingChanges(queue, filter, cursor, limit + 1),
+                        Stream.of(FinalState.values())
+                                .mapToLong(queue::getFinalCount)
+                                .sum()))
                 .join();
+        List<ChangeSummary> pending = read.pending();
         if (pending.size() > limit) {
             return new ChangePage(
                     pending.subList(0, limit),
@@ -52,7 +57,8 @@ final class ChangeListRoutes {
         } else if (pending.size() == limit) {
             return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
         }
-        return appendFinalChanges(pending, filter, cursor.inHistory() ? cursor.position() : null, limit);
+        return appendFinalChanges(
+                pending, filter, cursor.inHistory() ? cursor.position() : Long.valueOf(read.finalCount()), limit);
     }
 
     private static ChangeFilter parseFilter(ApiCall call) {
@@ -93,11 +99,8 @@ final class ChangeListRoutes {
                         limit - pending.size());
         List<ChangeSummary> resolved =
                 page.items().stream().map(ChangeMapper::toSummary).toList();
-        // A change that became final between the two reads is in both lists.
-        Set<String> resolvedIds = resolved.stream().map(ChangeSummary::id).collect(Collectors.toSet());
         return new ChangePage(
-                Stream.concat(pending.stream().filter(change -> !resolvedIds.contains(change.id())), resolved.stream())
-                        .toList(),
+                Stream.concat(pending.stream(), resolved.stream()).toList(),
                 page.nextCursor() == null ? null : new ChangeCursor(true, page.nextCursor()).toString());
     }
 }

@@ -27,6 +27,9 @@ final class InMemoryQueueService implements QueueService {
     /** Reads and commands start when this completes, and fail if it does. */
     volatile CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
 
+    /** Runs before each access to the history. */
+    volatile Runnable historyHook = () -> {};
+
     volatile List<String> awaitedPeerIds = List.of();
 
     /** Counts the reads of requests, and not those that sample metrics. */
@@ -68,6 +71,7 @@ final class InMemoryQueueService implements QueueService {
 
     @Override
     public HistoryReader getHistory() {
+        historyHook.run();
         return store.getHistory();
     }
 

@@ -87,6 +87,18 @@ class ReadRoutesTest {
     }
 
     @Test
+    void listsOneInstantWhenAChangeBecomesFinalDuringTheRequest() {
+        server.service.historyHook = () -> {
+            if (Thread.currentThread().getName().startsWith("http")) {
+                server.service.historyHook = () -> {};
+                server.client.cancelChange("a");
+            }
+        };
+        assertThat(listIds(ChangeFilter.ALL, 10)).containsExactly("a", "b", "c", "d");
+        assertThat(listIds(ChangeFilter.ALL, 10)).containsExactly("b", "c", "d", "a");
+    }
+
+    @Test
     void listsPendingThenFinalChangesAtEveryPageSize() {
         server.client.cancelChange("a");
         server.client.cancelChange("d");
