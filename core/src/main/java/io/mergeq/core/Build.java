@@ -55,6 +55,19 @@ public final class Build {
                 && record.cancelReason() != CancelReason.INVALIDATED;
     }
 
+    /** Returns whether {@link #getIncludedDependencies} equals {@code expected}, a subsequence of the head's dependencies. */
+    boolean includesExactly(List<PendingChange> expected) {
+        int matchedCount = 0;
+        for (PendingChange dependency : head.dependencies) {
+            boolean isExpected = matchedCount < expected.size() && expected.get(matchedCount).equals(dependency);
+            if (isExpected != includesDependency(dependency)) {
+                return false;
+            }
+            matchedCount += isExpected ? 1 : 0;
+        }
+        return true;
+    }
+
     void recordCancelRequest(CancelReason reason) {
         record = new BuildRecord(record.spec(), reason, record.completion(), record.contradictedTargets());
     }

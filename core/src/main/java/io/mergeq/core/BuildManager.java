@@ -190,7 +190,7 @@ final class BuildManager {
             throws CommandRejectedException {
         List<Build> builds = head.runningBuilds.stream()
                 .filter(build -> (build.getKind() == BuildKind.PROBE) == (kind == BuildKind.PROBE)
-                        && build.getIncludedDependencies().equals(included))
+                        && build.includesExactly(included))
                 .toList();
         for (Build build : builds) {
             if (build.getKind() == kind) {

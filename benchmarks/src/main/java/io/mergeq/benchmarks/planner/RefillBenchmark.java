@@ -1,5 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
+import io.mergeq.core.Build;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.Command;
 import io.mergeq.planner.Planner;
@@ -19,8 +20,8 @@ import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
 
 /**
- * The oldest build is lost, and a round spends its slot again. The timed region holds the round, and both commands in the
- * state machine and in {@link Planner#observeTransition}.
+ * The oldest build is cancelled, and a round spends its slot again. The timed region holds the round, and the cancel
+ * request, the report and the funding, each in the state machine and in {@link Planner#observeTransition}.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
@@ -44,8 +45,9 @@ public class RefillBenchmark {
 
     @Benchmark
     public List<Command> refillSlot() {
-        planner.observeTransition(
-                queue.applyCommand(SyntheticQueue.createReport(queue.getOldestBuild(), BuildResult.LOST)));
+        Build build = queue.getOldestBuild();
+        planner.observeTransition(queue.applyCommand(new Command.PreemptBuild(build.getId())));
+        planner.observeTransition(queue.applyCommand(SyntheticQueue.createReport(build, BuildResult.CANCELLED)));
         return queue.runRound(planner);
     }
 

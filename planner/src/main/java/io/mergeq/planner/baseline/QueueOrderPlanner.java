@@ -8,13 +8,22 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.VerdictRules;
 import io.mergeq.planner.Planner;
-import java.util.ArrayList;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.QueueEvent;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.List;
 
 /** Funds one path per change, oldest change first: the path on which every dependency lands. */
 public final class QueueOrderPlanner implements Planner {
     private final QueueView queue;
     private final boolean speculates;
+
+    // Both are keyed by sequence.
+    private final NavigableMap<Long, PendingChange> failingChanges = new TreeMap<>();
+    private final NavigableMap<Long, PendingChange> unfundedChanges = new TreeMap<>();
+
+    private boolean needsFullScan = true;
 
     /** Creates a planner that, unless it {@code speculates}, builds only changes without unresolved dependencies. */
     public QueueOrderPlanner(QueueView queue, boolean speculates) {
@@ -23,26 +32,58 @@ public final class QueueOrderPlanner implements Planner {
     }
 
     @Override
-    public void observeTransition(Transition transition) {}
+    public void observeTransition(Transition transition) {
+        for (QueueEvent event : transition.events()) {
+            if (event instanceof QueueEvent.ChangeAccepted accepted) {
+                updateChange(accepted.spec().id());
+            } else if (event instanceof QueueEvent.BuildFunded funded) {
+                updateChange(funded.build().head());
+            } else if (event instanceof QueueEvent.BuildCancelRequested request) {
+                updateChange(request.build().head());
+            } else if (event instanceof QueueEvent.BuildFinished finished) {
+                updateChange(finished.build().head());
+            } else {
+                needsFullScan = true;
+            }
+        }
+    }
 
     @Override
     public List<Command> planRound(long nowMs) {
-        List<Command> commands = new ArrayList<>();
-        int freeSlotCount = queue.getLedger().getFreeSlotCount();
-        for (PendingChange change : queue.getPendingChanges()) {
-            if (BaselineRules.isFailureConfirmed(change)) {
-                commands.add(new Command.FailChange(change.getId(), null));
-            } else if (freeSlotCount > 0 && needsBuild(change)) {
-                commands.add(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
-                freeSlotCount--;
-            }
+        if (needsFullScan) {
+            needsFullScan = false;
+            failingChanges.clear();
+            unfundedChanges.clear();
+            queue.getPendingChanges().forEach(this::classifyChange);
         }
-        return commands;
+        NavigableMap<Long, Command> commands = new TreeMap<>();
+        failingChanges.forEach((sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
+        unfundedChanges.values().stream()
+                .limit(queue.getLedger().getFreeSlotCount())
+                .forEach(change -> commands.put(change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
+        return List.copyOf(commands.values());
     }
 
     @Override
     public double getLandProbability(PendingChange change) {
         return BaselineRules.LAND_PROBABILITY;
+    }
+
+    private void updateChange(ChangeId id) {
+        PendingChange change = queue.findPendingChange(id);
+        if (change != null && !needsFullScan) {
+            failingChanges.remove(change.getSequence());
+            unfundedChanges.remove(change.getSequence());
+            classifyChange(change);
+        }
+    }
+
+    private void classifyChange(PendingChange change) {
+        if (BaselineRules.isFailureConfirmed(change)) {
+            failingChanges.put(change.getSequence(), change);
+        } else if (needsBuild(change)) {
+            unfundedChanges.put(change.getSequence(), change);
+        }
     }
 
     private boolean needsBuild(PendingChange change) {
