@@ -59,7 +59,8 @@ public final class Build {
     boolean includesExactly(List<PendingChange> expected) {
         int matchedCount = 0;
         for (PendingChange dependency : head.dependencies) {
-            boolean isExpected = matchedCount < expected.size() && expected.get(matchedCount).equals(dependency);
+            boolean isExpected =
+                    matchedCount < expected.size() && expected.get(matchedCount).equals(dependency);
             if (isExpected != includesDependency(dependency)) {
                 return false;
             }

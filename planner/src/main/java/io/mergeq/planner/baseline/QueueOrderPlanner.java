@@ -2,17 +2,17 @@ package io.mergeq.planner.baseline;
 
 import io.mergeq.core.Build;
 import io.mergeq.core.BuildKind;
+import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.VerdictRules;
 import io.mergeq.planner.Planner;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.QueueEvent;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.List;
 
 /** Funds one path per change, oldest change first: the path on which every dependency lands. */
 public final class QueueOrderPlanner implements Planner {
@@ -57,10 +57,12 @@ public final class QueueOrderPlanner implements Planner {
             queue.getPendingChanges().forEach(this::classifyChange);
         }
         NavigableMap<Long, Command> commands = new TreeMap<>();
-        failingChanges.forEach((sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
+        failingChanges.forEach(
+                (sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
         unfundedChanges.values().stream()
                 .limit(queue.getLedger().getFreeSlotCount())
-                .forEach(change -> commands.put(change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
+                .forEach(change -> commands.put(
+                        change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
         return List.copyOf(commands.values());
     }
 
