@@ -1,0 +1,65 @@
+# Planner speed
+
+## Problem
+
+The first benchmarks showed that `adaptive` missed the cold-round targets of 0.5 ms and 7 ms by a factor of 2.5 or more.
+The policy was being evaluated at the same time, so no speed-up was allowed to change a decision. The check was that
+`mergeq simulate --json` prints the same bytes before and after on 27 files: seeds 1 to 8 of `peak`, `sparse` and `peak` at
+300 an hour, and seed 1 of `long-stacks`, `wide-changes` and `opaque`. It did.
+
+## Result
+
+Three alternating runs on an idle machine; median and range.
+
+| Cold round | Before, ms | After, ms |
+| --- | --- | --- |
+| `adaptive`, 300 heads | 1.28 (1.25 to 1.55) | 0.89 (0.84 to 0.93) |
+| `adaptive`, 3,000 heads | 19.6 (19.2 to 24.4) | 14.9 (12.1 to 19.4) |
+| `best-first`, 300 heads | 0.39 (0.37 to 0.46) | 0.29 (0.29 to 0.31) |
+| `best-first`, 3,000 heads | 5.3 (5.2 to 6.5) | 4.0 (3.3 to 4.9) |
+
+`adaptive` still misses both.
+
+## Each change
+
+Each row adds one change to the row above. The figure is the fastest cold round of 300 heads in each of three JVMs. The
+load average was 60 to 110, and medians varied by a factor of two, so differences under 10% are noise. The last column
+is the share that the code had in the profile that prompted the change.
+
+| Change | Fastest round, µs | Share before |
+| --- | --- | --- |
+| None | 959, 1157, 1356 | |
+| Shared fractions in an array beside the dependencies, not an `IdentityHashMap` lookup | 818, 828, 868 | 21% of `planner-backlog` |
+| A hash set of a build's resolved dependencies, not a list search | not run by a cold round | 7% of `scale-10x` |
+| One shared `BitSet` per single target index | 842, 893, 894 | 4% of `scale-10x` |
+| `PathStream.forEachExcluded` visits only the factors that exclude something | 821, 829, 886 | 30% of the cold round |
+| `pow` once per path, no map of paths, the id cached in `Head`, constant logarithms | 643, 757, 807 | |
+| One pass over the causes unless one is ruled out | 696, 738, 742 | 3% of `scale-10x` |
+| One array per `DelayCurve`, comparisons in place of `Math.min` | 646, 695, 756 | 14% of `scale-10x` |
+| A deque for heads that become due in queue order | 649, 662, 722 | 2% of the cold round |
+| Up to 15 factors are sorted on demand | 610, 694, 714 | 3% of the cold round |
+
+Three more changes are outside that benchmark:
+
+- `best-first` keeps its dependency lists. This was not measured by itself.
+- The state machine's search for a duplicate path stops at the first difference. It was 9% of the refill profile, and
+  was not measured by itself.
+- `single-path` and `no-speculation` scanned every pending change in every round, 83% of the former's profile. They now
+  scan only after an event that is neither a submission nor a build's. One hour of `peak` with both gives the same
+  output, in 16.1 CPU seconds against 17.0 (one run). That queue is short; six hours were not measured.
+
+## What failed
+
+- **Trusting one line of a profile.** Flight Recorder charged 30% of the cold round to `forEachExcluded`. Removing its
+  loop over all dependencies gained nothing measurable, and the samples moved to the allocation in its caller.
+- **Timing ten variants at once.** Twenty JVMs on 32 cores made the cold round take 2.4 to 9.5 ms in no useful order, and
+  one of three runs timed out. The two that finished put all changes together at 5 to 7% of the planner's time on two
+  hours of `scale-10x` (33.7 and 35.4 s, against 31.3 and 33.5 s), far less than the shares above suggest.
+- **Refilling after lost builds.** The first refill benchmark reported each build as lost. Every head soon had 32 lost
+  builds, and choosing which workers to avoid took 45% of the time. The benchmark now cancels builds, as refutation does.
+
+## Not tried
+
+The remaining profile is flat, and a head costs 1.7 times as much at 3,000 heads as at 300, which suggests cache misses.
+The next step is to keep the per-head values in primitive arrays indexed by head, and to reuse streams. That rewrites most
+of the policy, to speed up a round that runs only when a planner is new.
