@@ -1,0 +1,120 @@
+# The adaptive policy
+
+## Problem
+
+With fixed probabilities the queue diverges on `peak`: p99 1,153 minutes at the baseline. A defect on a busy target is found
+only near the front of the queue, one after another. The budget buys 40 build minutes per change, of which 18.5 are the one
+build that must happen, so the question is how to spend the other 21.
+
+All figures are simulated minutes. Tuning used seeds 1 to 24 and the older ranges of the imported histories. Evaluation used
+seeds from 101 and the newest commits.
+
+## What was tried, in order
+
+| Step | `peak` p50 / p99, seeds 1 to 8 | Notes |
+| --- | --- | --- |
+| One value for all builds: delay saved per slot time wasted, with a cost that is almost all tail | diverges | See below |
+| A large constant cost of delay as well | 76 / 110 | Still diverges |
+| A floor on the value of information, per dependent | 39.7 / 58.3 | The decisive step |
+| Joint suspects, and all dependencies in the paths of a change that is known to be unsound | 39.6 / 55.2 | |
+| 1,067 runs with randomly perturbed constants, fitted by regression | 37.8 / 53.2 | Most constants moved the objective by under 0.5% |
+| Preempt for each waiting candidate, not only until the reserve is free | 37.6 / 52.7 | Found by the cluster's refund benchmark |
+
+**The wrong guess.** An optimal-stopping argument says that a build should start when its probability times the cost rate of
+delay exceeds the slot price times the probability that it is wasted. That alone diverged. A fresh change is far from the tail,
+so it got no first build, while old changes got 20 paths each. After two hours, 479 of 923 pending changes had never been
+built. The argument misses that an early result saves *slots* of the dependents, which are worth more than the delay.
+
+**Scoped paths.** A change that is known to be unsound needs only the dependencies on its failed target to match, so at first
+its paths were distinguished on those alone. The other dependencies still refute the build, and the one funded variant was
+refuted three times in a row for a change with 457 dependencies. That change caused 109 of the 113 slowest landings of a run.
+
+## What each technique is worth by itself
+
+One technique is switched off at commit `70ad804`, which holds every variant. Geometric means of p99 over seeds 1 to 8. A
+difference under about 1 minute is noise.
+
+| Variant | `peak` | `sparse` | `opaque` | Kept |
+| --- | --- | --- | --- | --- |
+| Everything on | 53.2 | 33.6 | 54.9 | |
+| No probes | 73.9 | 34.1 | 69.9 | yes |
+| No hedges or second builds against false alarms | 66.6 | 42.1 | 69.9 | yes |
+| A pass clears only its head, not its whole tree | 64.1 | 33.8 | 79.2 | yes |
+| Fixed priors instead of learned ones | 60.9 | 35.5 | 67.6 | yes |
+| No tail cost | 57.3 | 42.6 | 59.4 | yes |
+| No use of slack: every change counts as unblocked | 56.5 | 33.5 | 58.3 | yes |
+| No preemption | 56.4 | 34.1 | 58.4 | yes |
+| Independent instead of joint suspects | 55.2 | 33.7 | 56.5 | yes |
+| A failure scoped to its target does not stop further builds | 54.4 | 33.7 | 55.3 | yes |
+| A failure says nothing about the head's unnamed targets | 54.4 | 33.6 | 54.9 | yes |
+| Tail cost independent of the slot price | 54.1 | 33.8 | 55.5 | yes |
+| No preference for short builds | 54.2 | 33.7 | 55.9 | no |
+| No delay cost for dependents yet to arrive | 53.6 | 33.8 | 55.0 | no |
+| No extra protection from preemption for a build that would fail its head | 53.4 | 33.6 | 54.9 | no |
+| No isolating path, which omits every suspect to bisect a conflict | 53.1 | 33.6 | 55.2 | no |
+| 64 rollouts of finish times through the graph, instead of the analytic forward pass | 53.2 | 33.7 | 56.4 | no |
+
+Removing the first four "no" rows together gave 53.4, 33.7 and 55.0.
+
+Two more were measured on fewer seeds, with earlier constants:
+
+- Counting a running build's survival as evidence matters only where builds fail early: `high-failure` 34.4 / 48.2 without it and
+  32.9 / 46.6 with it (4 seeds). Kept.
+- Delaying a failure verdict until the builds that include the change have finished, to keep their evidence: `peak` 54.5 against
+  54.8, `high-failure` 49.7 against 51.0 (6 seeds; commit `465aea3`). Dropped, because it delays the author's answer and the
+  refunds for about 1%.
+
+## Inference
+
+Loopy belief propagation was rejected without being built. Two suspects that appear in the same three failures form short loops,
+and the symmetric answer is unstable. Instead, failures that share a likely cause form a group, which a pruned depth-first
+search solves exactly; a property test compares it with brute force. Only groups exchange messages.
+
+## Where the remaining time goes
+
+`peak`, seeds 1 to 3, with intermediate constants that gave about 38 / 54:
+
+| Variation | p50 / p99 |
+| --- | --- |
+| No flakes | 35.9 / 51.6 |
+| No pairwise conflicts | 35.3 / 47.6 |
+| Budget 1,600 | 33.4 / 43.4 |
+| Budget 4,000 | 32.0 / 42.8 |
+
+The goal of p99 45 needs about twice the budget, and p50 30 was not reached with five times the budget. A change lands when the
+last of its hundreds of ancestors does, and some ancestor nearly always needs a second build after a first result. The slowest
+1% trace to two causes. One is a flake on such a second build, whose hedge started late because slots were dear. The other is a
+conflict on a busy target that stayed hidden behind an earlier failure on the same target.
+
+At 2,000 changes an hour the budget buys 24 build minutes per change. A backlog of 3,000 changes drained at about 1,450 an hour
+for 32 build minutes per change, so that rate diverges. At 300 an hour, 40 variations of the constants all fell on one
+frontier, about 1 minute of p99 for 6 build minutes, and that frontier passes through the target of 30 for 75.
+
+## Evaluation
+
+Commit `822b93d`, on workloads from the reference generator that the targets were set with, which is slightly harder than the
+built-in one. Medians of seeds 101 to 110 (101 to 103 for `scale-10x`). An independent checker accepted every log.
+
+| Profile | p99 | Range | Required | Goal | False rejections |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 50.1 (p50 37.6) | 47.8 to 56.9 | 58 (39) | 45 (30) | 0.006% |
+| `sparse` | 33.0 | 31.8 to 36.5 | 35 | 30 | 0.011% |
+| `fail-fast` | 42.3 | 40.6 to 51.6 | 50 | 42 | 0.004% |
+| `high-failure` | 46.3 | 43.8 to 49.9 | 52 | 44 | 0.004% |
+| `flaky` | 58.2 | 47.2 to 63.6 | 72 | 55 | 0.007% |
+| `flaky-targets` | 63.1 | 53.1 to 78.6 | 72 | 55 | 0.087% |
+| `many-targets` | 50.9 | 46.8 to 53.0 | 64 | 48 | 0.003% |
+| `opaque` | 54.7 | 48.3 to 63.6 | 66 | 50 | 0.010% |
+| `low-budget` | 78.7 | 66.3 to 87.5 | 85 | 65 | 0.008% |
+| `scale-10x` | **62.3, missed** | 59.4 to 73.8 | 60 | 48 | 0.003% |
+| 300 an hour | **30.4, missed**, for 74.2 build minutes | 28.6 to 34.8 | 30 for 75 | 26 | 0.006% |
+| 1,500 an hour | 70.1 | 64.4 to 83.9 | 75 | 75 at 2,000 | 0.006% |
+
+**300 an hour.** A first evaluation on the same seeds gave 29.9 for 75.1. One change followed: no latency counts as tail until
+50 changes have landed, which saved one build minute on the tuning seeds. Since seeds 101 to 110 had then been seen, seeds 201
+to 210 were run too: 28.9 for 74.0. The median of all twenty is 29.2. The policy sits on this target, and the seeds decide.
+
+**`scale-10x`.** Seeds 1 to 4 give 56.2. Their slowest changes wait behind a change with 100 to 1,000 dependencies, whose
+right path became likely only after a conflict among those dependencies was found late. With ten times the changes, nearly
+every change has such an ancestor. Doubling the value of hedges (56.9), funding 30 times less likely paths (56.2) and less
+trust in slack (55.4) made no clear difference.
