@@ -4,6 +4,8 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.client.OptionChecks;
+import io.mergeq.cli.cluster.LocalNode;
+import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.faults.git.BranchLoad;
 import io.mergeq.cli.faults.git.MainlineCheck;
 import io.mergeq.cli.faults.git.PlantedRepository;
@@ -19,6 +21,7 @@ import io.mergeq.config.RepositoryConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -34,6 +37,9 @@ final class GitFaultsCommand implements Callable<Integer> {
     private static final int BUDGET = 12;
     private static final int MAX_BRANCH_COUNT = 10_000;
     private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE_PAST_LEASE);
+
+    /** Longer than a lease and its margin, and shorter than a long build. */
+    private static final long WORKER_PAUSE_MS = 9_000;
 
     @Option(names = "--branches", paramLabel = "N", description = "The number of branches. Default: ${DEFAULT-VALUE}.")
     private int branchCount = 300;
@@ -97,6 +103,12 @@ final class GitFaultsCommand implements Callable<Integer> {
                 hasPendingChanges.set(false);
             });
             tasks.startTask(() -> {
+                // The schedule's pauses end too soon after a lease's expiry to show a build that outlives it.
+                FaultCluster.waitUntil(
+                        "a long build",
+                        () -> sampler.findLiveBuilds().stream().anyMatch(PlantedRepository::isLongBuild)
+                                || !hasPendingChanges.get());
+                pauseWorkers(injector, cluster.listNodes(NodeRole.WORKER));
                 new FaultSchedule(cluster, injector, FAULTS).injectFaults(seed, hasPendingChanges::get);
                 load.awaitIdleQueue();
                 hasBuilds.set(false);
@@ -105,6 +117,17 @@ final class GitFaultsCommand implements Callable<Integer> {
             EventSource.fromCluster(client).saveEntries(root.resolve(RecordedLoad.EVENT_LOG_NAME));
             return Stream.concat(sampler.checkProcesses(BUDGET).stream(), load.checkVerdicts().stream())
                     .toList();
+        }
+    }
+
+    private void pauseWorkers(FaultInjector injector, List<LocalNode> workers)
+            throws IOException, InterruptedException {
+        try (TaskGroup tasks = new TaskGroup()) {
+            for (LocalNode worker : workers) {
+                tasks.startTask(() -> injector.injectFault(
+                        Fault.PAUSE_PAST_LEASE, worker, new Random(seed), () -> Thread.sleep(WORKER_PAUSE_MS)));
+            }
+            tasks.awaitTasks();
         }
     }
 }

@@ -77,6 +77,11 @@ public record PlantedRepository(Path directory, List<PlantedBranch> branches) {
                 directory.toString(), "exec bash build.sh " + processTag + "$MERGEQ_BUILD_ID", BUILD_TIMEOUT);
     }
 
+    /** Returns whether the build with id {@code build} outlasts a lease. */
+    public static boolean isLongBuild(String build) {
+        return build.endsWith("0");
+    }
+
     private static String formatCommit(String branch, @Nullable String parent, Map<String, String> files) {
         StringBuilder command = new StringBuilder("commit refs/heads/" + branch + "\n")
                 .append("committer Test Author <author@example.com> 1700000000 +0000\n")

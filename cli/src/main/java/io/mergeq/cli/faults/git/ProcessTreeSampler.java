@@ -79,7 +79,7 @@ public final class ProcessTreeSampler {
     }
 
     /** A scan takes time. The processes that match both during and after it were all alive at its end. */
-    private Set<String> findLiveBuilds() {
+    public Set<String> findLiveBuilds() {
         List<ProcessHandle> candidates = ProcessHandle.allProcesses()
                 .filter(process -> findBuild(process).isPresent())
                 .toList();
