@@ -29,3 +29,13 @@ watchdog's parent shell also kills the marked processes.
 531 builds, 225 landings, at most 11 trees for a budget of 12. But a watchdog that was changed to ignore its deadline passed
 too, on 100 branches with 47 faults, because a late tree shows in the count only while every slot has a live process. The test
 now also compares each tree's last sample with the release of its slot.
+
+The changed watchdog passed that check too. The first guess, that leader changes kept leases from expiring, was wrong: each run
+had 13 to 25 proposed expiries. The random pauses end within 1 s of the expiry, which leaves little time to see a late tree.
+The test now begins by pausing every worker for 9 s during a 12 s build, and catches the changed watchdog with 25 branches.
+
+## A pause between two clock reads
+
+A later run of 300 branches with seed 1 reported that a build ran after the release of its slot, although the samples showed no
+such process. The worker had been paused between computing the remaining lease and adding it to the wall clock, so its activity
+log held a deadline that was 7 s late. The log now receives the absolute deadline and converts it with a fixed offset.

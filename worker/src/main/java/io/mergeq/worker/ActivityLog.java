@@ -9,6 +9,7 @@ import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,13 +30,18 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ActivityLog.class);
 
     private final RotatingFile file;
-    private final Clock wallClock;
+    private final EventLoop loop;
+
+    /** The wall-clock time at the loop's time 0. It is read once, so that a pause cannot shift a recorded deadline. */
+    private final long originMs;
+
     private long nextSequence;
     private boolean lastWriteFailed;
 
-    ActivityLog(Path dataDirectory, Clock wallClock) {
+    ActivityLog(Path dataDirectory, Clock wallClock, EventLoop loop) {
         this.file = new RotatingFile(dataDirectory.resolve(FILE_NAME), MAX_FILE_BYTES, ROTATED_FILE_COUNT);
-        this.wallClock = wallClock;
+        this.loop = loop;
+        this.originMs = wallClock.millis() - loop.getNowMs();
     }
 
     void recordWorkerStart(String workerName, int slotCount) {
@@ -43,8 +49,8 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     }
 
     @Override
-    public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
-        ObjectNode record = createLeaseRecord("build_started", session, remainingLeaseMs)
+    public void recordBuildStart(SessionId session, BuildRequest request, long deadlineMs) {
+        ObjectNode record = createLeaseRecord("build_started", session, deadlineMs)
                 .put("build", request.id().toString())
                 .put(
                         "head",
@@ -73,8 +79,8 @@ final class ActivityLog implements ActivityRecorder, Closeable {
     }
 
     @Override
-    public void recordLeaseExtension(SessionId session, long remainingLeaseMs) {
-        writeRecord(createLeaseRecord("lease_extended", session, remainingLeaseMs));
+    public void recordLeaseExtension(SessionId session, long deadlineMs) {
+        writeRecord(createLeaseRecord("lease_extended", session, deadlineMs));
     }
 
     @Override
@@ -88,10 +94,8 @@ final class ActivityLog implements ActivityRecorder, Closeable {
         file.close();
     }
 
-    private ObjectNode createLeaseRecord(String type, SessionId session, long remainingLeaseMs) {
-        return createRecord(type)
-                .put("session", session.value())
-                .put("lease_deadline_ms", wallClock.millis() + remainingLeaseMs);
+    private ObjectNode createLeaseRecord(String type, SessionId session, long deadlineMs) {
+        return createRecord(type).put("session", session.value()).put("lease_deadline_ms", originMs + deadlineMs);
     }
 
     private ObjectNode createRecord(String type) {
@@ -99,7 +103,7 @@ final class ActivityLog implements ActivityRecorder, Closeable {
                 .objectNode()
                 .put("format", FORMAT)
                 .put("sequence", nextSequence++)
-                .put("time_ms", wallClock.millis())
+                .put("time_ms", originMs + loop.getNowMs())
                 .put("type", type);
     }
 

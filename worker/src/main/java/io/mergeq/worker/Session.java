@@ -63,7 +63,7 @@ final class Session {
         if (message instanceof CoordinatorMessage.GrantLease grant) {
             applyGrant(grant);
         } else if (message instanceof CoordinatorMessage.StartBuild start && lease.wasGranted()) {
-            builds.startBuild(start.request(), loop.getNowMs(), lease.getDeadlineMs());
+            builds.startBuild(start.request(), lease.getDeadlineMs());
         } else if (message instanceof CoordinatorMessage.CancelBuild cancel) {
             builds.cancelBuild(cancel.build());
         } else if (message instanceof CoordinatorMessage.SessionEnded) {
@@ -99,7 +99,7 @@ final class Session {
             if (wasOpening) {
                 LOGGER.info("Session {} is open, with a lease of {} ms", id, grant.leaseMs());
             }
-            builds.extendDeadlines(nowMs, lease.getDeadlineMs());
+            builds.extendDeadlines(lease.getDeadlineMs());
             leaseTimer.cancel();
             leaseTimer = loop.scheduleTask(lease.getAbortAtMs() - nowMs, this::checkLease);
         }

@@ -41,10 +41,10 @@ final class SessionBuilds {
         this.onReport = onReport;
     }
 
-    void startBuild(BuildRequest request, long nowMs, long deadlineMs) {
+    void startBuild(BuildRequest request, long deadlineMs) {
         BuildId id = request.id();
         if (isUnknown(id)) {
-            recorder.recordBuildStart(session, request, deadlineMs - nowMs);
+            recorder.recordBuildStart(session, request, deadlineMs);
             runningBuilds.put(id, executor.startBuild(request, deadlineMs, report -> handleStop(id, report)));
         }
     }
@@ -64,9 +64,9 @@ final class SessionBuilds {
         grant.cancellingBuilds().forEach(this::cancelBuild);
     }
 
-    void extendDeadlines(long nowMs, long deadlineMs) {
+    void extendDeadlines(long deadlineMs) {
         if (hasRunningBuilds()) {
-            recorder.recordLeaseExtension(session, deadlineMs - nowMs);
+            recorder.recordLeaseExtension(session, deadlineMs);
             runningBuilds.values().forEach(build -> build.extendDeadline(deadlineMs));
         }
     }

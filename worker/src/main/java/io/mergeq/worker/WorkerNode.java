@@ -2,12 +2,12 @@ package io.mergeq.worker;
 
 import com.google.common.io.Closer;
 import io.mergeq.config.WorkerConfig;
-import io.mergeq.protocol.loop.MonotonicTime;
 import io.mergeq.protocol.loop.ThreadEventLoop;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Clock;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +23,7 @@ public final class WorkerNode implements AutoCloseable {
     private final Closer executorResources = Closer.create();
 
     private WorkerNode(WorkerConfig config, SessionFile sessionFile) throws IOException {
-        this.activityLog = new ActivityLog(config.dataDirectory(), MonotonicTime.createClock());
+        this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC(), loop);
         this.transport = new GrpcCoordinatorTransport(loop, config);
         this.worker = new Worker(
                 config.name(),

@@ -6,10 +6,13 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.VirtualEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -20,8 +23,21 @@ class DataDirectoryTest {
     Path directory;
 
     @Test
+    void pauseBeforeARecordDoesNotMoveItsLeaseDeadline(@TempDir Path logDirectory) throws IOException {
+        VirtualEventLoop loop = new VirtualEventLoop();
+        try (ActivityLog log =
+                new ActivityLog(logDirectory, Clock.fixed(Instant.ofEpochMilli(100), ZoneOffset.UTC), loop)) {
+            loop.skipTime(7_000);
+            log.recordLeaseExtension(new SessionId("session"), 6_000);
+        }
+
+        assertThat(Files.readString(logDirectory.resolve(ActivityLog.FILE_NAME)))
+                .contains("\"time_ms\":7100", "\"lease_deadline_ms\":6100");
+    }
+
+    @Test
     void activityLogRecordsAMainlineCheck(@TempDir Path logDirectory) throws IOException {
-        try (ActivityLog log = new ActivityLog(logDirectory, Clock.systemUTC())) {
+        try (ActivityLog log = new ActivityLog(logDirectory, Clock.systemUTC(), new VirtualEventLoop())) {
             log.recordBuildStart(
                     new SessionId("session"),
                     new BuildRequest(new BuildId(1), BuildKind.MAINLINE_CHECK, 0, List.of("*"), List.of(), Set.of()),

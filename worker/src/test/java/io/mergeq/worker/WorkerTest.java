@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.SessionId;
+import io.mergeq.protocol.loop.VirtualEventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.io.IOException;
@@ -33,7 +34,8 @@ class WorkerTest {
 
     @BeforeEach
     void startWorker() {
-        activityLog = new ActivityLog(dataDirectory, Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
+        activityLog =
+                new ActivityLog(dataDirectory, Clock.fixed(Instant.EPOCH, ZoneOffset.UTC), new VirtualEventLoop());
         activityLog.recordWorkerStart("worker", 4);
         fixture = new WorkerFixture(activityLog);
     }

@@ -77,7 +77,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     }
 
     @Override
-    public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
+    public void recordBuildStart(SessionId session, BuildRequest request, long deadlineMs) {
         assertThat(cluster.startedBuilds.add(request.id()))
                 .as("first start of %s", request.id())
                 .isTrue();
@@ -96,7 +96,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     }
 
     @Override
-    public void recordLeaseExtension(SessionId session, long remainingLeaseMs) {}
+    public void recordLeaseExtension(SessionId session, long deadlineMs) {}
 
     @Override
     public void recordSessionEnd(SessionId session, String reason) {}

@@ -70,8 +70,8 @@ final class WorkerHost implements Host, ActivityRecorder {
     }
 
     @Override
-    public void recordBuildStart(SessionId session, BuildRequest request, long remainingLeaseMs) {
-        Execution execution = new Execution(session, request, computeDeadlineMs(remainingLeaseMs));
+    public void recordBuildStart(SessionId session, BuildRequest request, long localDeadlineMs) {
+        Execution execution = new Execution(session, request, computeDeadlineMs(localDeadlineMs));
         executions.put(request.id(), execution);
         cluster.monitor.recordStart(execution);
         environment.reachStep(DispatchStep.BUILD_STARTED);
@@ -87,10 +87,10 @@ final class WorkerHost implements Host, ActivityRecorder {
     }
 
     @Override
-    public void recordLeaseExtension(SessionId session, long remainingLeaseMs) {
+    public void recordLeaseExtension(SessionId session, long localDeadlineMs) {
         for (Execution execution : executions.values()) {
             verify(execution.endAtMs > environment.getNowMs(), "P3: %s extended a lease that had ended", session);
-            execution.endAtMs = computeDeadlineMs(remainingLeaseMs);
+            execution.endAtMs = computeDeadlineMs(localDeadlineMs);
         }
     }
 
@@ -99,8 +99,8 @@ final class WorkerHost implements Host, ActivityRecorder {
         environment.recordTrace(session + " is ending: " + reason);
     }
 
-    private long computeDeadlineMs(long remainingLeaseMs) {
-        return environment.getNowMs() + process.convertToRealMs(remainingLeaseMs);
+    private long computeDeadlineMs(long localDeadlineMs) {
+        return environment.getNowMs() + process.convertToRealMs(localDeadlineMs - process.getNowMs());
     }
 
     private SessionId createSessionId() {
