@@ -31,7 +31,7 @@ final class LandingManager {
 
     void applyCommand(MainlineCommand command) throws CommandRejectedException {
         if (command instanceof MainlineCommand.UpdateMainline update) {
-            updateMainline(update.update());
+            updateMainline(update.update(), update.expectedSequence());
         } else if (command instanceof MainlineCommand.BeginLanding begin) {
             beginLanding(begin.intent());
         } else if (command instanceof MainlineCommand.CompleteLanding complete) {
@@ -101,9 +101,13 @@ final class LandingManager {
         verdicts.resolveChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));
     }
 
-    private void updateMainline(MainlineUpdate update) throws CommandRejectedException {
+    private void updateMainline(MainlineUpdate update, long expectedSequence) throws CommandRejectedException {
         String oldCommit = update.oldCommit();
         requireIdleMainline(oldCommit);
+        if (oldCommit != null && expectedSequence != state.nextSequence) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of " + update.commit());
+        }
         mainline.commit = update.commit();
         state.events.add(new MainlineEvent.MainlineUpdated(update));
         update.landedChanges().forEach(this::landChange);

@@ -4,8 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader reports about the git remote. Each names the state that it expects, so a late one is rejected. */
 public sealed interface MainlineCommand extends Command.RepositoryCommand {
-    /** Records a new tip. After the first one, changes land only through intents. */
-    record UpdateMainline(MainlineUpdate update) implements MainlineCommand {}
+    /**
+     * Records a new tip. After the first one, changes land only through intents.
+     *
+     * @param expectedSequence {@link QueueView#getNextSequence} when the changes that {@code update} covers were read
+     */
+    record UpdateMainline(MainlineUpdate update, long expectedSequence) implements MainlineCommand {}
 
     /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
     record BeginLanding(LandingIntent intent) implements MainlineCommand {}

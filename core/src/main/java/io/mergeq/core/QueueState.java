@@ -49,6 +49,11 @@ final class QueueState implements QueueView {
     }
 
     @Override
+    public long getNextSequence() {
+        return nextSequence;
+    }
+
+    @Override
     public long getControlVersion() {
         return controlLog.version();
     }

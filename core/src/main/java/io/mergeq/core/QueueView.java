@@ -13,6 +13,9 @@ public interface QueueView {
     /** Returns the number of {@link Command.ApplyControl} commands that took effect. */
     long getControlVersion();
 
+    /** Returns the sequence number of the next change that is accepted or released. */
+    long getNextSequence();
+
     /** Returns the pending changes in queue order. */
     Collection<PendingChange> getPendingChanges();
 

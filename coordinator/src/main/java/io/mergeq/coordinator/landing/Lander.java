@@ -10,6 +10,7 @@ import io.mergeq.core.MainlineUpdate;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Submission;
+import io.mergeq.core.UndecidedChanges;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
@@ -47,6 +48,7 @@ public final class Lander {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     static final Duration RECHECK_INTERVAL = Duration.ofMinutes(10);
 
+    private static final int MAX_COMMANDS_PER_INSPECTION = 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(Lander.class);
 
     private final LandingQueue queue;
@@ -104,14 +106,30 @@ public final class Lander {
 
     private void updateMainline(LandingState state, String tip) throws GitException {
         String oldCommit = state.commit();
-        MainlineUpdate update = oldCommit == null
-                ? new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of())
-                : inspector.inspectUpdate(
-                        oldCommit, tip, queue.readState(Lander::listUndecidedChanges), state.rewriteConflicts());
-        if (queue.executeCommand(new MainlineCommand.UpdateMainline(update))) {
-            LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", tip);
-            inspectedCommit = tip;
+        if (oldCommit == null) {
+            commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
+            return;
         }
+        MainlineInspector.Inspection inspection = inspector.inspectUpdate(
+                oldCommit, tip, queue.readState(Lander::readUndecidedChanges).submissions());
+        for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
+            UndecidedChanges changes = queue.readState(Lander::readUndecidedChanges);
+            if (!oldCommit.equals(changes.mainlineCommit())
+                    || commitUpdate(
+                            inspection.createUpdate(changes.submissions(), state.rewriteConflicts()),
+                            changes.nextSequence())) {
+                return;
+            }
+        }
+    }
+
+    private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {
+        boolean accepted = queue.executeCommand(new MainlineCommand.UpdateMainline(update, expectedSequence));
+        if (accepted) {
+            LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", update.commit());
+            inspectedCommit = update.commit();
+        }
+        return accepted;
     }
 
     private void beginLanding(String tip, List<BuildRequest.TreeChange> changes) throws GitException {
@@ -184,11 +202,15 @@ public final class Lander {
         }
     }
 
-    private static List<Submission> listUndecidedChanges(
+    private static UndecidedChanges readUndecidedChanges(
             QueueView queue, Function<ChangeId, Submission> submissionsById) {
-        return queue.getPendingAndHeldChanges().stream()
-                .map(PendingChange::getId)
-                .map(submissionsById)
-                .toList();
+        return new UndecidedChanges(
+                queue.getPendingAndHeldChanges().stream()
+                        .map(PendingChange::getId)
+                        .map(submissionsById)
+                        .toList(),
+                queue.getNextSequence(),
+                queue.getMainline().getCommit(),
+                queue.getTimeMs());
     }
 }

@@ -3,13 +3,21 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
 import io.mergeq.core.FailureReason;
 import io.mergeq.core.HoldReason;
+import io.mergeq.core.Submission;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
+import io.mergeq.git.submission.AcceptedBranch;
+import io.mergeq.git.targets.GraphEdit;
+import io.mergeq.git.targets.Target;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +58,27 @@ class DirectPushTest {
         pushDirectly("x/direct", "direct");
 
         assertThat(queue.getChange("affected").getRunningBuilds()).isEmpty();
+        assertThat(queue.getChange("other").getRunningBuilds()).hasSize(1);
+    }
+
+    @Test
+    void cancelsBuildOfGraphEditAcceptedDuringAnalysis() throws IOException {
+        GitChange branch = queue.remote.createBranch(
+                "edge",
+                Map.of(TargetAnalyzer.TARGETS_FILE, LandingFixture.TARGETS.replace("[z/]", "[z/], dependencies: [x]")));
+        ChangeSpec spec = new ChangeSpec(new ChangeId("edge"), "ada", "", List.of("z"), 1, null);
+        GraphEdit edit = new GraphEdit(List.of("z"), List.of(new Target("z", List.of(), List.of("x"))), false);
+        AcceptedBranch change =
+                new AcceptedBranch(spec, branch, new AcceptedBranch.Analysis(List.of(), null, null, edit));
+        queue.runBeforeNextCommand(() -> {
+            queue.applyCommand(new Command.SubmitChange(new Submission(spec, change.toPayload(), "ada", "")));
+            queue.fundBuild("edge");
+        });
+        queue.fundBuild("other");
+        String directPush = pushDirectly("x/direct", "direct");
+
+        assertThat(queue.getMainline().getCommit()).isEqualTo(directPush);
+        assertThat(queue.getChange("edge").getRunningBuilds()).isEmpty();
         assertThat(queue.getChange("other").getRunningBuilds()).hasSize(1);
     }
 

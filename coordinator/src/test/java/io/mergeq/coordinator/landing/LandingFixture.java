@@ -63,6 +63,7 @@ final class LandingFixture implements LandingQueue {
     private final QueueStateMachine machine = new QueueStateMachine(history);
     private final Mirror workerMirror;
     private Lander lander;
+    private Runnable actionBeforeNextCommand = () -> {};
 
     LandingFixture(Path directory) throws IOException {
         this.directory = directory;
@@ -139,6 +140,11 @@ final class LandingFixture implements LandingQueue {
         return applyCommand(new Command.FailChange(new ChangeId(id), null));
     }
 
+    /** Runs {@code action} once, after the lander has computed its next command and before that is applied. */
+    void runBeforeNextCommand(Runnable action) {
+        actionBeforeNextCommand = action;
+    }
+
     Lander.StepResult runStep() {
         return lander.runStep();
     }
@@ -200,6 +206,8 @@ final class LandingFixture implements LandingQueue {
 
     @Override
     public boolean executeCommand(MainlineCommand command) {
+        actionBeforeNextCommand.run();
+        actionBeforeNextCommand = () -> {};
         return applyCommand(command) == null;
     }
 

@@ -12,10 +12,12 @@ import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,37 +38,61 @@ public final class MainlineInspector {
         this.analyzer = analyzer;
     }
 
-    /**
-     * Compares {@code oldCommit} with the fetched {@code commit}.
-     *
-     * @param submissions the pending and held changes
-     * @param rewriteConflicts the changes that are held because they conflicted with an earlier rewrite
-     */
-    public MainlineUpdate inspectUpdate(
-            String oldCommit, String commit, List<Submission> submissions, Set<ChangeId> rewriteConflicts)
-            throws GitException {
-        List<BuildRequest.TreeChange> changes =
-                submissions.stream().map(Submission::toTreeChange).toList();
-        boolean oldCommitPresent = tryFetchCommit(oldCommit);
-        boolean rewritten = !oldCommitPresent || !mirror.isAncestor(oldCommit, commit);
-        List<ChangeId> unmergeableChanges = new ArrayList<>();
-        for (BuildRequest.TreeChange change : changes) {
-            boolean knownConflict = rewriteConflicts.contains(change.id());
-            if ((rewritten || knownConflict)
-                    && findFailure(commit, change) == FailureReason.MERGE_CONFLICT
-                    && (knownConflict || !oldCommitPresent || findFailure(oldCommit, change) == null)) {
-                unmergeableChanges.add(change.id());
-            }
+    /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */
+    public Inspection inspectUpdate(String oldCommit, String commit, List<Submission> submissions) throws GitException {
+        return new Inspection(oldCommit, commit, submissions);
+    }
+
+    /** Caches the git work for one move, so that its update is cheap to create again after a change is accepted. */
+    public final class Inspection {
+        private final String oldCommit;
+        private final String commit;
+        private final boolean rewritten;
+        /** Null if the remote no longer has {@code oldCommit}. */
+        private final @Nullable DiffAnalysis diff;
+
+        private final List<LandingIntent.Member> landedChanges;
+        private final Set<ChangeId> inspectedChanges = new HashSet<>();
+        private final List<ChangeId> unmergeableChanges = new ArrayList<>();
+
+        private Inspection(String oldCommit, String commit, List<Submission> submissions) throws GitException {
+            this.oldCommit = oldCommit;
+            this.commit = commit;
+            boolean oldCommitPresent = tryFetchCommit(oldCommit);
+            rewritten = !oldCommitPresent || !mirror.isAncestor(oldCommit, commit);
+            diff = oldCommitPresent ? analyzer.analyzeDiff(oldCommit, commit) : null;
+            landedChanges = findLandedChanges(
+                    oldCommitPresent ? oldCommit + ".." + commit : commit,
+                    submissions.stream().map(Submission::toTreeChange).toList());
         }
-        TargetImpact impact = oldCommitPresent ? analyzer.analyzeRange(oldCommit, commit, submissions) : null;
-        return new MainlineUpdate(
-                oldCommit,
-                commit,
-                rewritten,
-                impact == null ? List.of(ChangeSpec.ALL_TARGETS) : impact.targets(),
-                impact == null || impact.extendsGraph(),
-                findLandedChanges(oldCommitPresent ? oldCommit + ".." + commit : commit, changes),
-                unmergeableChanges);
+
+        /**
+         * Returns the effect of the move on {@code submissions}, the pending and held changes.
+         *
+         * @param rewriteConflicts the changes that are held because they conflicted with an earlier rewrite
+         */
+        public MainlineUpdate createUpdate(List<Submission> submissions, Set<ChangeId> rewriteConflicts)
+                throws GitException {
+            for (Submission submission : submissions) {
+                BuildRequest.TreeChange change = submission.toTreeChange();
+                boolean knownConflict = rewriteConflicts.contains(change.id());
+                if ((rewritten || knownConflict)
+                        && inspectedChanges.add(change.id())
+                        && findFailure(commit, change) == FailureReason.MERGE_CONFLICT
+                        && (knownConflict || diff == null || findFailure(oldCommit, change) == null)) {
+                    unmergeableChanges.add(change.id());
+                }
+            }
+            TargetImpact impact = diff == null ? null : TargetAnalyzer.computeMainlineImpact(diff, submissions);
+            return new MainlineUpdate(
+                    oldCommit,
+                    commit,
+                    rewritten,
+                    impact == null ? List.of(ChangeSpec.ALL_TARGETS) : impact.targets(),
+                    impact == null || impact.extendsGraph(),
+                    landedChanges,
+                    unmergeableChanges);
+        }
     }
 
     /** Returns the commits in {@code range} that name one of {@code changes} in their trailer and hold its diff. */

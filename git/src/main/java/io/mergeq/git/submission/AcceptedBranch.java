@@ -63,7 +63,7 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
         return spec.id();
     }
 
-    Payload toPayload() {
+    public Payload toPayload() {
         return new Payload(
                 GitChange.PAYLOAD_TYPE, change.toPayload().data() + "\n" + MAPPER.valueToTree(analysis), List.of());
     }

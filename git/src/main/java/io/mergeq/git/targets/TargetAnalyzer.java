@@ -54,15 +54,14 @@ public final class TargetAnalyzer {
     }
 
     /**
-     * Returns the impact of moving the mainline between two commits that are in the mirror. It shares a target with each
+     * Returns the impact of moving the mainline by {@code diff}. It shares a target with each
      * element of {@code undecidedChanges} whose builds it affects.
      */
-    public TargetImpact analyzeRange(String oldCommit, String newCommit, List<Submission> undecidedChanges) {
-        return analyzeDiff(oldCommit, newCommit)
-                .computeImpact(
-                        AcceptedBranch.indexImpacts(undecidedChanges.stream()
-                                .map(AcceptedBranch::fromSubmission)
-                                .toList()),
-                        Limits.DEFAULT.maxTargetsPerChange());
+    public static TargetImpact computeMainlineImpact(DiffAnalysis diff, List<Submission> undecidedChanges) {
+        return diff.computeImpact(
+                AcceptedBranch.indexImpacts(undecidedChanges.stream()
+                        .map(AcceptedBranch::fromSubmission)
+                        .toList()),
+                Limits.DEFAULT.maxTargetsPerChange());
     }
 }

@@ -97,11 +97,10 @@ class GraphConflictTest {
         String oldCommit = queue.mirror.fetchMainline();
         queue.remote.pushToMainline(EDGE_FROM_X_TO_Y);
 
-        TargetImpact impact = TargetAnalyzer.create(queue.mirror, RepositoryConfig.of(queue.remote.getUrl()))
-                .analyzeRange(
-                        oldCommit,
-                        queue.mirror.fetchMainline(),
-                        queue.readUndecidedChanges().submissions());
+        TargetAnalyzer analyzer = TargetAnalyzer.create(queue.mirror, RepositoryConfig.of(queue.remote.getUrl()));
+        TargetImpact impact = TargetAnalyzer.computeMainlineImpact(
+                analyzer.analyzeDiff(oldCommit, queue.mirror.fetchMainline()),
+                queue.readUndecidedChanges().submissions());
 
         assertThat(impact.targets()).containsExactly("X", "Y", "graph");
         assertThat(impact.extendsGraph()).isTrue();

@@ -151,7 +151,9 @@ final class TestQueue implements SubmissionQueue {
                 false,
                 landed,
                 List.of());
-        assertThat(executeCommand(new MainlineCommand.UpdateMainline(update))).isEmpty();
+        assertThat(executeCommand(new MainlineCommand.UpdateMainline(
+                        update, readUndecidedChanges().nextSequence())))
+                .isEmpty();
     }
 
     @Override

@@ -117,9 +117,10 @@ class BazelRecipeIT {
         String commit = remote.resolveRevision(branch);
         mirror.fetchCommits(List.of(commit));
         String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
-        return TargetAnalyzer.create(
-                        mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5)))
-                .analyzeRange(remote.resolveRevision("main"), commit, List.of());
+        TargetAnalyzer analyzer = TargetAnalyzer.create(
+                mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5)));
+        return TargetAnalyzer.computeMainlineImpact(
+                analyzer.analyzeDiff(remote.resolveRevision("main"), commit), List.of());
     }
 
     private String addWrapperToPath(String command) {

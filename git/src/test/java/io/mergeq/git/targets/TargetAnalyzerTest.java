@@ -149,6 +149,6 @@ class TargetAnalyzerTest {
         clone.runCommand("push", remote.getUrl(), "+HEAD:refs/heads/edit");
         String commit = remote.resolveRevision("edit");
         mirror.fetchCommits(List.of(commit));
-        return analyzer.analyzeRange(mainline, commit, List.of());
+        return TargetAnalyzer.computeMainlineImpact(analyzer.analyzeDiff(mainline, commit), List.of());
     }
 }

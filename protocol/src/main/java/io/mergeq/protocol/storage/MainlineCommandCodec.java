@@ -12,7 +12,9 @@ final class MainlineCommandCodec {
     static MainlineProto.MainlineCommand encodeCommand(MainlineCommand command) {
         var message = MainlineProto.MainlineCommand.newBuilder();
         if (command instanceof MainlineCommand.UpdateMainline update) {
-            message.setUpdateMainline(MainlineCodec.encodeUpdate(update.update()));
+            message.getUpdateMainlineBuilder()
+                    .setUpdate(MainlineCodec.encodeUpdate(update.update()))
+                    .setExpectedSequence(update.expectedSequence());
         } else if (command instanceof MainlineCommand.BeginLanding begin) {
             message.setBeginLanding(MainlineCodec.encodeIntent(begin.intent()));
         } else if (command instanceof MainlineCommand.CompleteLanding complete) {
@@ -38,8 +40,11 @@ final class MainlineCommandCodec {
 
     static MainlineCommand decodeCommand(MainlineProto.MainlineCommand message) {
         return switch (message.getTypeCase()) {
-            case UPDATE_MAINLINE ->
-                new MainlineCommand.UpdateMainline(MainlineCodec.decodeUpdate(message.getUpdateMainline()));
+            case UPDATE_MAINLINE -> {
+                var update = message.getUpdateMainline();
+                yield new MainlineCommand.UpdateMainline(
+                        MainlineCodec.decodeUpdate(update.getUpdate()), update.getExpectedSequence());
+            }
             case BEGIN_LANDING ->
                 new MainlineCommand.BeginLanding(MainlineCodec.decodeIntent(message.getBeginLanding()));
             case COMPLETE_LANDING -> new MainlineCommand.CompleteLanding(message.getCompleteLanding());

@@ -62,14 +62,16 @@ final class RandomMainlineCommands {
                         chooseChange(), queue.getMainline().getCommit(), FailureReason.PUSH_REJECTED, "");
             case 3 -> new MainlineCommand.RecheckMainline();
             case 4, 5 ->
-                new MainlineCommand.UpdateMainline(new MainlineUpdate(
-                        queue.getMainline().getCommit(),
-                        generateCommit(),
-                        random.nextInt(3) == 0,
-                        List.of(chooseElement(TARGETS)),
-                        random.nextInt(4) == 0,
-                        generateList(4, () -> new LandingIntent.Member(chooseChange(), generateCommit())),
-                        generateList(3, this::chooseChange)));
+                new MainlineCommand.UpdateMainline(
+                        new MainlineUpdate(
+                                queue.getMainline().getCommit(),
+                                generateCommit(),
+                                random.nextInt(3) == 0,
+                                List.of(chooseElement(TARGETS)),
+                                random.nextInt(4) == 0,
+                                generateList(4, () -> new LandingIntent.Member(chooseChange(), generateCommit())),
+                                generateList(3, this::chooseChange)),
+                        queue.getNextSequence());
             case 6, 7 -> createIntent();
             default -> createCompletion();
         };
@@ -78,14 +80,16 @@ final class RandomMainlineCommands {
     /** Returns a direct push that affects only the broken targets, and resolves every rewrite conflict. */
     Command createFixingPush() {
         MainlineBreakage breakage = queue.getMainline().getBreakage();
-        return new MainlineCommand.UpdateMainline(new MainlineUpdate(
-                queue.getMainline().getCommit(),
-                generateCommit(),
-                false,
-                breakage == null ? List.of() : breakage.targets(),
-                false,
-                List.of(),
-                List.of()));
+        return new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(
+                        queue.getMainline().getCommit(),
+                        generateCommit(),
+                        false,
+                        breakage == null ? List.of() : breakage.targets(),
+                        false,
+                        List.of(),
+                        List.of()),
+                queue.getNextSequence());
     }
 
     Command createIntent() {
