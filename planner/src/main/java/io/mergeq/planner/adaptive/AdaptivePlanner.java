@@ -32,6 +32,9 @@ public final class AdaptivePlanner implements Planner {
     /** In mean build durations. */
     private static final double SWEEP_PERIOD = 0.05;
 
+    /** Keeps the sweeps of a long queue of very short builds from occupying the thread. */
+    private static final double MIN_SWEEP_MS_PER_HEAD = 0.2;
+
     private static final long MIN_IDLE_ROUND_INTERVAL_MS = 20;
 
     // One step of preparation takes a fraction of a millisecond. Its work is counted in dependency edges.
@@ -256,7 +259,8 @@ public final class AdaptivePlanner implements Planner {
     }
 
     private double getSweepPeriodMs() {
-        return Math.max(MIN_IDLE_ROUND_INTERVAL_MS, SWEEP_PERIOD * costs.getTimeScaleMs());
+        double minPeriodMs = MIN_SWEEP_MS_PER_HEAD * graph.getHeads().size();
+        return Math.max(Math.max(MIN_IDLE_ROUND_INTERVAL_MS, minPeriodMs), SWEEP_PERIOD * costs.getTimeScaleMs());
     }
 
     private void startSweep() {
