@@ -27,6 +27,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <archive.skip>false</archive.skip>
+    <!-- One test JVM per 8 cores, and at least one. -->
+    <test.forkCount>0.125C</test.forkCount>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
@@ -191,8 +193,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${test.forkCount}</forkCount>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <mergeq.port.partition>$${surefire.forkNumber}</mergeq.port.partition>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
@@ -200,6 +204,12 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <forkCount>${test.forkCount}</forkCount>
+          <systemPropertyVariables>
+            <mergeq.port.partition>$${surefire.forkNumber}</mergeq.port.partition>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>

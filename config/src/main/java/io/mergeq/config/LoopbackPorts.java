@@ -13,17 +13,25 @@ public final class LoopbackPorts {
     private static final int MIN_PORT = 10_000;
     private static final int MAX_PORT = 16_000;
     private static final int MAX_ATTEMPTS = 100;
+    private static final int PARTITION_COUNT = 4;
 
     private LoopbackPorts() {}
 
-    /** Returns the first of {@code portCount} consecutive ports that are free now. The ports are not reserved. */
+    /**
+     * Returns the first of {@code portCount} consecutive ports that are free now. The ports are not reserved, so
+     * concurrent JVMs can set the system property {@code mergeq.port.partition} to draw from disjoint ranges.
+     */
     public static int findFreeRange(int portCount) {
+        Integer partition = Integer.getInteger("mergeq.port.partition");
+        int rangeSize = (MAX_PORT - MIN_PORT) / (partition == null ? 1 : PARTITION_COUNT);
+        int minPort = MIN_PORT + (partition == null ? 0 : Math.floorMod(partition, PARTITION_COUNT) * rangeSize);
+        int maxPort = minPort + rangeSize;
         return new SecureRandom()
-                .ints(MAX_ATTEMPTS, MIN_PORT, MAX_PORT - portCount)
+                .ints(MAX_ATTEMPTS, minPort, maxPort - portCount)
                 .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::isFree))
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("found no %d consecutive free ports between %d and %d"
-                        .formatted(portCount, MIN_PORT, MAX_PORT)));
+                        .formatted(portCount, minPort, maxPort)));
     }
 
     public static boolean isFree(int port) {
