@@ -63,3 +63,9 @@ Three more changes are outside that benchmark:
 The remaining profile is flat, and a head costs 1.7 times as much at 3,000 heads as at 300, which suggests cache misses.
 The next step is to keep the per-head values in primitive arrays indexed by head, and to reuse streams. That rewrites most
 of the policy, to speed up a round that runs only when a planner is new.
+
+## Sweeps of a long queue
+
+With 10,000 pending changes, reads on the cluster had a p99 of 36 to 52 ms for five of six kinds. The sweep period is 5% of the
+mean build duration, with a floor of 20 ms, so with very short builds the leader swept without pause. A floor of 0.2 ms per head
+brought the p99 to 8 to 16 ms (one run each, load average 12 to 15). It does not bind at realistic durations.
