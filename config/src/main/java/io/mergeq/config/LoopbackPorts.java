@@ -30,8 +30,8 @@ public final class LoopbackPorts {
                 .ints(MAX_ATTEMPTS, minPort, maxPort - portCount)
                 .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::isFree))
                 .findFirst()
-                .orElseThrow(() -> new IllegalStateException("found no %d consecutive free ports between %d and %d"
-                        .formatted(portCount, minPort, maxPort)));
+                .orElseThrow(() -> new IllegalStateException(
+                        "found no %d consecutive free ports between %d and %d".formatted(portCount, minPort, maxPort)));
     }
 
     public static boolean isFree(int port) {
