@@ -1,6 +1,6 @@
 # Code audit
 
-A partial audit. Apart from the first finding, everything here comes from reading, and was not reproduced.
+A partial audit. Open findings 1 to 3 come from reading, and were not reproduced.
 
 ## Fixed: a submission during the analysis of a direct push
 
@@ -10,7 +10,7 @@ was accepted in between was missing from the union. If it made `z` depend on `x`
 `UpdateMainline` now carries the queue's next sequence number, as a branch submission does, and is rejected if that has moved.
 Repeating the whole analysis could starve, because a target command takes longer than the interval between submissions.
 `MainlineInspector.Inspection` therefore caches the git work, and up to 20 attempts repeat only the computation of targets.
-The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnalysis`.
+The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnalysis`, which fails with the check disabled.
 
 ## Checked against the source of SOFAJRaft 1.4.1
 
@@ -24,6 +24,13 @@ The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnal
 | The rollback count includes the iterator's current entry | `IteratorImpl.setErrorAndRollback` | Holds |
 | An append fits in a 64 MiB message | `RaftOptions` | `maxBodySize` is 512 KiB, and an entry has at most 32 MiB |
 
+Reading the restart gate, incarnation fencing, storage recovery and the fence push found no safety fault.
+
+## Checked against RocksDB
+
+The history is written without a write-ahead log, so a checkpoint must flush the memtables. The documentation of the Rust
+binding says that `log_size_for_flush` of 0, its default, does so. The Java binding's source was not read.
+
 ## Open findings
 
 1. **Changing the mode is not refused.** With `repository.url` added, `GitChange.fromPayload` throws in each landing step that
@@ -34,9 +41,15 @@ The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnal
 3. **`limits.max_request_bytes` has no upper bound.** Above 32 MiB, a request can exceed the entry limit, which fails every
    command in its batch. The default is 4 MiB.
 4. **A mirror is not repaired after power loss.** `CommitWriter` renames loose objects without `fsync`, and `Mirror.open` neither
-   verifies nor recreates the repository. A truncated object may block fetches until the mirror is deleted.
+   verifies nor recreates the repository. With git 2.39.5, after the loose object of the tip in a bare repository was truncated
+   by hand, `git fetch` exited with status 128. The remedy is to stop the node and delete its mirror.
+
+## Duplication
+
+Most of the 40 highest-ranked pairs of similar code match by shape alone, mainly in CLI commands and Protobuf files. These
+have identical lines, and were neither inspected nor changed: `ChangeMapper` with itself and with `ChangeSearchRoutes`,
+`CoordinatorConfig` with itself, `ClusterDefinition` with itself, and `GenerateCommand` with `ImportCommand`, among others.
 
 ## Not checked
 
-The documentation of gRPC, RocksDB and git; snapshot transfer and storage recovery; `coordinator.storage` apart from
-`RocksDbKeyValueStore`; duplication, dead code and names.
+The documentation of gRPC and git; snapshot transfer; merging; the tables of `coordinator.storage`; dead code and names.
