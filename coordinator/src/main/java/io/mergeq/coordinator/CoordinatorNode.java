@@ -1,6 +1,7 @@
 package io.mergeq.coordinator;
 
 import com.google.common.io.Closer;
+import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.control.ControlSettings;
@@ -48,6 +49,13 @@ public final class CoordinatorNode implements AutoCloseable {
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
+            // The log reports any failure of the state thread during its start as a damaged snapshot.
+            if (node.getTermination()
+                            .handle((unused, error) -> error == null ? null : error.getCause())
+                            .join()
+                    instanceof ConfigException mismatch) {
+                throw mismatch;
+            }
             throw e;
         }
     }
@@ -74,9 +82,13 @@ public final class CoordinatorNode implements AutoCloseable {
         NodeTransport transport = new NodeTransport(NodeOptions.createTransportOptions(config));
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, Clock.systemUTC(), store, settings.policy());
+        ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
         ReplicatedLog<Proposal> log = RaftLog.start(
-                NodeOptions.createLogOptions(config), transport, new StateThreadAdapter(loop, replica, store));
+                NodeOptions.createLogOptions(config),
+                transport,
+                new StateThreadAdapter(loop, replica, store, modeCheck));
         addCloseAction(log::close);
+        modeCheck.checkAfterCatchUp(loop, log);
 
         Controller controller = new Controller(
                 settings, loop, log, replica, peerId -> new PeerClient(transport.getPeerChannel(peerId)));

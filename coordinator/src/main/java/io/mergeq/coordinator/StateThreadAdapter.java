@@ -17,21 +17,29 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     private final ThreadEventLoop loop;
     private final QueueReplica replica;
     private final QueueStore store;
+    private final ModeCheck modeCheck;
 
-    StateThreadAdapter(ThreadEventLoop loop, QueueReplica replica, QueueStore store) {
+    StateThreadAdapter(ThreadEventLoop loop, QueueReplica replica, QueueStore store, ModeCheck modeCheck) {
         this.loop = loop;
         this.replica = replica;
         this.store = store;
+        this.modeCheck = modeCheck;
     }
 
     @Override
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
-        loop.executeAndWait(() -> replica.applyEntries(entries));
+        loop.executeAndWait(() -> {
+            replica.applyEntries(entries);
+            modeCheck.checkState();
+        });
     }
 
     @Override
     public void onLeaderStart(long term) {
-        loop.execute(() -> replica.setLeaderTerm(term));
+        loop.execute(() -> {
+            modeCheck.checkCurrentState();
+            replica.setLeaderTerm(term);
+        });
     }
 
     @Override
@@ -48,7 +56,10 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
 
     @Override
     public void loadSnapshot(Path directory) {
-        loop.executeAndWait(() -> replica.loadSnapshot(directory));
+        loop.executeAndWait(() -> {
+            replica.loadSnapshot(directory);
+            modeCheck.checkState();
+        });
     }
 
     @Override

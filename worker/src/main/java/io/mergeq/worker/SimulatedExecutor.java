@@ -15,6 +15,15 @@ public final class SimulatedExecutor implements BuildExecutor {
     private static final BuildReport ABORTED =
             new BuildReport(BuildResult.LOST, List.of(), "the worker's session ended");
 
+    /** The duration keeps a misconfigured worker from losing builds in a tight loop. */
+    private static final SimulatedBuild MISSING_COMMAND = new SimulatedBuild(
+            new BuildReport(
+                    BuildResult.LOST,
+                    List.of(),
+                    "the coordinators have a repository, but the worker has no build command"),
+            Duration.ofSeconds(3),
+            Duration.ZERO);
+
     private final EventLoop loop;
 
     public SimulatedExecutor(EventLoop loop) {
@@ -27,6 +36,9 @@ public final class SimulatedExecutor implements BuildExecutor {
     }
 
     private static SimulatedBuild computeBuild(BuildRequest request) {
+        if (request.mainlineCommit() != null) {
+            return MISSING_COMMAND;
+        }
         try {
             return BuildModel.computeBuild(request);
         } catch (IllegalArgumentException e) {

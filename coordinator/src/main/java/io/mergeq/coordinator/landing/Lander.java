@@ -18,6 +18,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemoteRefs;
 import java.time.Duration;
 import java.time.Instant;
@@ -110,8 +111,11 @@ public final class Lander {
             commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
             return;
         }
-        MainlineInspector.Inspection inspection = inspector.inspectUpdate(
-                oldCommit, tip, queue.readState(Lander::readUndecidedChanges).submissions());
+        UndecidedChanges initialChanges = queue.readState(Lander::readUndecidedChanges);
+        MainlineInspector.Inspection inspection = inspector.inspectUpdate(oldCommit, tip, initialChanges.submissions());
+        if (initialChanges.nextSequence() > 0) {
+            RemoteIdentity.requireSameRepository(mirror, oldCommit, tip);
+        }
         for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
             UndecidedChanges changes = queue.readState(Lander::readUndecidedChanges);
             if (!oldCommit.equals(changes.mainlineCommit())

@@ -1,0 +1,52 @@
+package io.mergeq.coordinator;
+
+import io.mergeq.config.ConfigException;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.QueueView;
+import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.replication.ReplicatedLog;
+
+/**
+ * Stops a coordinator whose {@code repository} setting contradicts the queue. A queue lands on git once it has recorded a
+ * mainline commit, and simulates builds if it has accepted a change without one. Confined to the state thread.
+ */
+final class ModeCheck {
+    private static final long READ_RETRY_DELAY_MS = 100;
+
+    private final boolean hasRepository;
+    private final QueueStore store;
+    private boolean caughtUp;
+
+    ModeCheck(boolean hasRepository, QueueStore store) {
+        this.hasRepository = hasRepository;
+        this.store = store;
+    }
+
+    /** Calls {@link #checkCurrentState} once a read barrier of {@code log} succeeds. */
+    void checkAfterCatchUp(EventLoop loop, ReplicatedLog<?> log) {
+        loop.handleCompletion(
+                log.awaitReadBarrier(),
+                unused -> checkCurrentState(),
+                error -> loop.scheduleTask(READ_RETRY_DELAY_MS, () -> checkAfterCatchUp(loop, log)));
+    }
+
+    /** Like {@link #checkState}, for a store that has applied every committed entry. */
+    void checkCurrentState() {
+        caughtUp = true;
+        checkState();
+    }
+
+    /** Throws a {@link ConfigException} on a mismatch. Until the store has caught up, a mainline commit may still follow. */
+    void checkState() {
+        QueueView queue = store.getView();
+        boolean landsOnGit = queue.getMainline().getCommit() != null;
+        if (landsOnGit && !hasRepository) {
+            throw new ConfigException(
+                    "repository.url is missing, but this cluster lands on git; restore the field, or create a new cluster");
+        }
+        if (!landsOnGit && hasRepository && caughtUp && queue.getNextSequence() > 0) {
+            throw new ConfigException(
+                    "repository.url is set, but this cluster has simulated changes; remove the field, or create a new cluster");
+        }
+    }
+}
