@@ -4,6 +4,13 @@ package io.mergeq.config;
 public record Limits(int maxRequestBytes, int maxTargetsPerChange, int maxPendingChanges) {
     public static final Limits DEFAULT = new Limits(4 << 20, 20_000, 20_000);
 
+    /** The size of a log entry. A larger body would be parsed only to be refused. */
+    private static final int MAX_REQUEST_BYTES = 32 << 20;
+
+    public Limits {
+        maxRequestBytes = Math.min(maxRequestBytes, MAX_REQUEST_BYTES);
+    }
+
     static Limits read(YamlSection section) {
         return new Limits(
                 section.find("max_request_bytes", Values::parsePositiveInt).orElse(DEFAULT.maxRequestBytes),

@@ -63,6 +63,14 @@ class ConfigFileTest {
     }
 
     @Test
+    void capsMaxRequestBytesAtTheEntrySize() throws IOException {
+        Files.writeString(
+                file, Files.readString(file).replace("max_request_bytes: 4194304", "max_request_bytes: 999999999"));
+
+        assertThat(CoordinatorConfig.load(file).limits().maxRequestBytes()).isEqualTo(32 << 20);
+    }
+
+    @Test
     void writesOwnerOnlyFiles() throws IOException {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");

@@ -29,7 +29,10 @@ public interface QueueService {
         return executeCommands(List.of(command)).thenApply(rejections -> rejections.get(0));
     }
 
-    /** Commits {@code commands} consecutively in one log entry, and returns the rejection, if any, of each. */
+    /**
+     * Commits {@code commands} consecutively in one log entry, and returns the rejection, if any, of each. If they exceed
+     * an entry's size, the future fails with {@link io.mergeq.api.ErrorCode#REQUEST_TOO_LARGE}.
+     */
     CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands);
 
     /** Runs {@code reader} once every command committed before this call is applied here. Its exception fails the future. */

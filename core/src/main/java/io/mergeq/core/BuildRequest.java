@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,5 +43,12 @@ public record BuildRequest(
 
     public TreeChange head() {
         return changes.get(changes.size() - 1);
+    }
+
+    public BuildRequest mapPayloads(UnaryOperator<Payload> mapper) {
+        List<TreeChange> mappedChanges = changes.stream()
+                .map(change -> new TreeChange(change.id(), mapper.apply(change.payload())))
+                .toList();
+        return new BuildRequest(id, kind, ordinal, targets, mappedChanges, landedReferences, mainlineCommit);
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.git;
 
 import io.mergeq.core.Payload;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ public record GitChange(String branch, String commit, List<String> baseCommits, 
     public static final String PAYLOAD_TYPE = "git/1";
 
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
+
+    private static final Pattern CHANGE_LINES = Pattern.compile(".*\n.*\n.*", Pattern.UNIX_LINES);
 
     public GitChange {
         baseCommits = List.copyOf(baseCommits);
@@ -44,6 +47,15 @@ public record GitChange(String branch, String commit, List<String> baseCommits, 
         List<String> commits = List.of(lines[0].split(" ", -1));
         return new GitChange(
                 lines[2], commits.get(0), List.of(lines[1].split(" ", -1)), commits.subList(1, commits.size()));
+    }
+
+    /** Returns the lines of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
+    public static Payload removeAnalysis(Payload payload) {
+        if (!payload.type().equals(PAYLOAD_TYPE)) {
+            return payload;
+        }
+        Matcher lines = CHANGE_LINES.matcher(payload.data());
+        return lines.lookingAt() ? new Payload(PAYLOAD_TYPE, lines.group(), List.of()) : payload;
     }
 
     public Payload toPayload() {

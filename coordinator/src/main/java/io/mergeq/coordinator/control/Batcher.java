@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects items for {@code delayMs} after the first, or until their weight reaches {@code maxWeight}. */
+/** Collects items for {@code delayMs} after the first. Only a batch of one item weighs more than {@code maxWeight}. */
 final class Batcher<T> {
     private final EventLoop loop;
     private final long delayMs;
@@ -25,6 +25,9 @@ final class Batcher<T> {
     }
 
     void addItem(T item, long weight) {
+        if (!items.isEmpty() && totalWeight + weight > maxWeight) {
+            flushBatch();
+        }
         items.add(item);
         totalWeight += weight;
         if (timer == null) {

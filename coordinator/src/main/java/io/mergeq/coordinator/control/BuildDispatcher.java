@@ -1,33 +1,52 @@
 package io.mergeq.coordinator.control;
 
+import com.google.common.base.Utf8;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Build;
 import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.BuildState;
+import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.WorkerSession;
+import io.mergeq.git.GitChange;
+import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the workers that are connected to this coordinator what the committed state asks of them. It needs no leadership:
  * a stale message is harmless, because a worker starts a build at most once and only under a lease.
  */
 final class BuildDispatcher {
+    /** Keeps a build request within gRPC's message limit and a worker's heap, with a head as large as a log entry. */
+    private static final int MAX_DEPENDENCY_PAYLOAD_BYTES = 8 << 20;
+
+    private static final long PREEMPTION_DELAY_MS = 30_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(BuildDispatcher.class);
+
+    private final EventLoop loop;
     private final QueueStore store;
+    private final CommandExecutor commands;
+    private final Set<BuildId> oversizedBuilds = new HashSet<>();
     private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
     private final Map<WorkerStream, SessionId> sessionsByStream = new HashMap<>();
 
-    BuildDispatcher(QueueStore store) {
+    BuildDispatcher(EventLoop loop, QueueStore store, CommandExecutor commands) {
+        this.loop = loop;
         this.store = store;
+        this.commands = commands;
     }
 
     void attachStream(SessionId session, WorkerStream stream) {
@@ -92,8 +111,43 @@ final class BuildDispatcher {
     }
 
     private void sendStart(WorkerStream stream, Build build) {
-        stream.sendMessage(
-                new CoordinatorMessage.StartBuild(build.getSpec().session(), store.createBuildRequest(build)));
+        if (oversizedBuilds.contains(build.getId())) {
+            return;
+        }
+        BuildRequest request = store.createBuildRequest(build).mapPayloads(GitChange::removeAnalysis);
+        if (isOversized(request)) {
+            schedulePreemption(request);
+        } else {
+            stream.sendMessage(new CoordinatorMessage.StartBuild(build.getSpec().session(), request));
+        }
+    }
+
+    /** A path that is funded again omits the dependencies that have landed since, so its request eventually fits. */
+    private void schedulePreemption(BuildRequest request) {
+        BuildId id = request.id();
+        LOGGER.warn(
+                "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
+                id,
+                request.head().id(),
+                MAX_DEPENDENCY_PAYLOAD_BYTES);
+        oversizedBuilds.add(id);
+        loop.scheduleTask(
+                PREEMPTION_DELAY_MS,
+                () -> loop.handleCompletion(
+                        commands.executeCommand(new Command.PreemptBuild(id)),
+                        rejection -> oversizedBuilds.remove(id),
+                        error -> oversizedBuilds.remove(id)));
+    }
+
+    private static boolean isOversized(BuildRequest request) {
+        long byteCount = 0;
+        for (int index = 0;
+                index < request.changes().size() - 1 && byteCount <= MAX_DEPENDENCY_PAYLOAD_BYTES;
+                index++) {
+            byteCount +=
+                    Utf8.encodedLength(request.changes().get(index).payload().data());
+        }
+        return byteCount > MAX_DEPENDENCY_PAYLOAD_BYTES;
     }
 
     private static boolean isRunning(Build build) {

@@ -1,9 +1,12 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.storage.CommandCodec;
+import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +18,9 @@ import java.util.function.Function;
  */
 final class CommandBatcher implements CommandExecutor {
     private static final int MAX_BATCH_BYTES = 512 << 10;
+
+    /** Reserves space in the entry for its envelope and the tag and length of each command. */
+    private static final int MAX_REQUEST_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - (64 << 10);
 
     private record Request(List<Command> commands, CompletableFuture<List<Optional<Rejection>>> result) {}
 
@@ -36,13 +42,17 @@ final class CommandBatcher implements CommandExecutor {
 
     /** Commits {@code commands} consecutively in one batch, and returns the rejection, if any, of each. */
     CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        long byteCount = commands.stream()
+                .mapToLong(command -> CommandCodec.encodeCommand(command).getSerializedSize())
+                .sum();
+        if (byteCount > MAX_REQUEST_BYTES) {
+            return CompletableFuture.failedFuture(new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the request needs " + byteCount + " bytes in the replicated log; the limit is "
+                            + MAX_REQUEST_BYTES));
+        }
         Request request = new Request(commands, new CompletableFuture<>());
-        batcher.addItem(
-                request,
-                commands.stream()
-                        .mapToLong(
-                                command -> CommandCodec.encodeCommand(command).getSerializedSize())
-                        .sum());
+        batcher.addItem(request, byteCount);
         return request.result();
     }
 

@@ -45,11 +45,11 @@ public final class Controller {
         this.log = log;
         this.replica = replica;
         this.peersById = peersById;
-        this.dispatcher = new BuildDispatcher(replica.getStore());
         this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory());
         LeaderService leader =
                 new LeaderRouter(loop, log, id -> id.equals(settings.nodeId()) ? peerService : peersById.apply(id));
         CommandBatcher commands = new CommandBatcher(loop, leader::executeCommands);
+        this.dispatcher = new BuildDispatcher(loop, replica.getStore(), commands);
         this.queueService = new ReplicatedQueueService(loop, log, replica, commands, eventWaiters);
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
     }

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.control;
 import static io.mergeq.coordinator.ServiceUnavailableException.Reason.OVERLOADED;
 import static io.mergeq.coordinator.ServiceUnavailableException.Reason.UNAVAILABLE;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.HistoryReader;
@@ -117,6 +118,7 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     private static void failRequest(CompletableFuture<?> result, Throwable error) {
-        result.completeExceptionally(ServiceUnavailableException.fromCause(error));
+        result.completeExceptionally(
+                error instanceof ApiException ? error : ServiceUnavailableException.fromCause(error));
     }
 }

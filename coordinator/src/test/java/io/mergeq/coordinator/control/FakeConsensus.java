@@ -75,6 +75,10 @@ final class FakeConsensus {
 
         @Override
         public CompletableFuture<Long> propose(long expectedTerm, byte[] data, Proposal context) {
+            if (data.length > MAX_ENTRY_BYTES) {
+                return CompletableFuture.failedFuture(
+                        new ReplicationException(ReplicationException.Reason.ENTRY_TOO_LARGE, data.length + " bytes"));
+            }
             return confirmLeadership(expectedTerm).thenApply(unused -> {
                 long index = entries.size();
                 entries.add(

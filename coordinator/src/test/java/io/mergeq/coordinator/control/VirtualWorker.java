@@ -10,6 +10,7 @@ import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.WorkerMessage;
 import io.mergeq.protocol.session.WorkerMessageCodec;
+import io.mergeq.protocol.transport.ChannelFactory;
 import io.mergeq.worker.ActivityRecorder;
 import io.mergeq.worker.CoordinatorTransport;
 import io.mergeq.worker.SimulatedExecutor;
@@ -30,6 +31,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
     double lossProbability;
     double duplicateProbability;
     long maxDelayMs;
+    BuildRequest lastRequest;
 
     private final VirtualCluster cluster;
     private int sessionCount;
@@ -59,8 +61,11 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
         WorkerGateway gateway = cluster.controllers
                 .get(reachableNodeIds.get(coordinatorIndex % reachableNodeIds.size()))
                 .getWorkerGateway();
-        WorkerStream stream = message -> transmitMessage(() -> onMessage.accept(
-                CoordinatorMessageCodec.decodeMessage(CoordinatorMessageCodec.encodeMessage(message))));
+        WorkerStream stream = message -> {
+            var encoded = CoordinatorMessageCodec.encodeMessage(message);
+            assertThat(encoded.getSerializedSize()).isLessThanOrEqualTo(ChannelFactory.MAX_MESSAGE_BYTES);
+            transmitMessage(() -> onMessage.accept(CoordinatorMessageCodec.decodeMessage(encoded)));
+        };
         return new Connection() {
             @Override
             public void sendMessage(WorkerMessage message) {
@@ -85,6 +90,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
                 .as("slot of %s at its start", request.id())
                 .isNotNull();
         runningBuilds.add(request.id());
+        lastRequest = request;
     }
 
     @Override

@@ -1,0 +1,84 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
+import io.mergeq.core.Submission;
+import io.mergeq.git.GitChange;
+import io.mergeq.protocol.transport.ChannelFactory;
+import io.mergeq.replication.ReplicatedLog;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SizeLimitTest {
+    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final QueueService follower = cluster.getService("b");
+
+    @Test
+    void oversizedCommandIsRefusedWithoutFailingItsBatch() {
+        var small = follower.executeCommand(createSubmission("small", createPaddedPayload(0)));
+        var oversized = follower.executeCommand(
+                createSubmission("oversized", createPaddedPayload(ReplicatedLog.MAX_ENTRY_BYTES)));
+        cluster.loop.advanceTime(10);
+
+        assertThat(small).isCompletedWithValue(Optional.empty());
+        assertThatThrownBy(() -> oversized.getNow(null))
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.REQUEST_TOO_LARGE);
+    }
+
+    @Test
+    void commandsThatExceedTheEntryLimitTogetherGetSeparateEntries() {
+        var first = follower.executeCommand(createSubmission("first", createPaddedPayload(400 << 10)));
+        var second = follower.executeCommand(
+                createSubmission("second", createPaddedPayload(ReplicatedLog.MAX_ENTRY_BYTES - (200 << 10))));
+        cluster.loop.advanceTime(10);
+
+        assertThat(first).isCompletedWithValue(Optional.empty());
+        assertThat(second).isCompletedWithValue(Optional.empty());
+    }
+
+    @Test
+    void changesLandWhenTheirPayloadsExceedTheMessageLimitTogether() {
+        int changeCount = VirtualCluster.BUDGET;
+        for (int index = 0; index < changeCount; index++) {
+            var unused = follower.executeCommand(
+                    createSubmission("c" + index, createPaddedPayload(ChannelFactory.MAX_MESSAGE_BYTES / changeCount)));
+        }
+        cluster.addWorker("worker", changeCount);
+        cluster.loop.advanceTime(300_000);
+
+        assertThat(cluster.getLandedCount()).isEqualTo(changeCount);
+        assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
+        assertThat(cluster.getFinalBuilds("c1")).hasSize(2);
+    }
+
+    @Test
+    void buildRequestOmitsTheAnalysisOfGitChanges() {
+        Payload expected = new GitChange("branch", "a".repeat(40), List.of("b".repeat(40))).toPayload();
+        var unused = follower.executeCommand(
+                createSubmission("c1", new Payload(expected.type(), expected.data() + "\n{}", List.of())));
+        VirtualWorker worker = cluster.addWorker("worker", 1);
+        cluster.loop.advanceTime(1_000);
+
+        assertThat(worker.lastRequest.head().payload()).isEqualTo(expected);
+    }
+
+    private static Payload createPaddedPayload(int paddingBytes) {
+        Payload payload = SimulationSpec.of(5, 0, List.of()).toPayload();
+        return new Payload(payload.type(), payload.data() + " ".repeat(paddingBytes), List.of());
+    }
+
+    private static Command createSubmission(String id, Payload payload) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of("target"), 1, null);
+        return new Command.SubmitChange(new Submission(spec, payload, "author", id));
+    }
+}
