@@ -3,6 +3,7 @@ package io.mergeq.cli;
 import io.mergeq.config.ClientConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,7 +19,7 @@ public final class ClientOptions {
     private @Nullable Path configFile;
 
     public ClientConfig loadConfig() {
-        return ClientConfig.load(findConfigFile());
+        return ClientConfig.load(Objects.requireNonNullElseGet(configFile, ClientOptions::getDefaultConfigFile));
     }
 
     /** Returns the directory of the local cluster: {@code .mergeq} in the checkout, or else in the user's home directory. */
@@ -26,10 +27,8 @@ public final class ClientOptions {
         return Path.of(System.getProperty("mergeq.checkout", System.getProperty("user.home")), ".mergeq");
     }
 
-    private Path findConfigFile() {
-        if (configFile != null) {
-            return configFile;
-        }
+    /** Returns the file that {@code MERGEQ_CONFIG} names, or else that of the local cluster. */
+    public static Path getDefaultConfigFile() {
         String environmentValue = System.getenv("MERGEQ_CONFIG");
         if (environmentValue != null && !environmentValue.isEmpty()) {
             return Path.of(environmentValue);

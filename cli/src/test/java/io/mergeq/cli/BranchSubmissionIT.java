@@ -78,6 +78,8 @@ class BranchSubmissionIT {
                             .output()
                             .isEmpty());
             assertThat(remote.listLandedChangeIds()).hasSize(10).containsAll(branches);
+            assertThat(cluster.runCommand("verify").assertSuccess().standardOutput())
+                    .containsPattern("P2 +workers +holds");
         }
     }
 }

@@ -46,6 +46,10 @@ public final class UsersFile implements UserDirectory {
                 .write(file);
     }
 
+    public Path getPath() {
+        return file;
+    }
+
     @Override
     public synchronized Map<TokenHash, User> getUsersByTokenHash() {
         Version current = readVersion(file);

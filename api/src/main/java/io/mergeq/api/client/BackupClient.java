@@ -1,8 +1,6 @@
 package io.mergeq.api.client;
 
-import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
-import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.ClientConfig;
 import java.io.IOException;
@@ -61,8 +59,8 @@ public final class BackupClient {
                         coordinator,
                         new ApiRequest("GET", "/v1/backup", null, READ_TIMEOUT),
                         Math.toIntExact(READ_TIMEOUT.plus(CONNECT_TIMEOUT).toMillis()));
-        if (connection.getResponseCode() != HttpURLConnection.HTTP_OK && connection.getErrorStream() != null) {
-            throw new ApiException(ApiJson.MAPPER.readValue(connection.getErrorStream(), ApiError.class));
+        if (connection.getResponseCode() >= HttpURLConnection.HTTP_MULT_CHOICE) {
+            throw HttpTransport.Response.readFrom(connection).parseError();
         }
         try (InputStream input = connection.getInputStream();
                 OutputStream output = Files.newOutputStream(file)) {

@@ -1,15 +1,13 @@
 package io.mergeq.api.client;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
-import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +56,9 @@ final class FailoverTransport {
                 }
                 URI coordinator = coordinators.get(index);
                 try {
-                    T response = parseResponse(
-                            transport.sendRequest(coordinator, request, attemptTimeout.plus(request.serverWait())),
-                            responseType);
+                    T response = transport
+                            .sendRequest(coordinator, request, attemptTimeout.plus(request.serverWait()))
+                            .parseBody(responseType);
                     preferredIndex = index;
                     return response;
                 } catch (ApiException e) {
@@ -82,33 +80,22 @@ final class FailoverTransport {
                     }
                 }
             }
-            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-            // An internal error may be one coordinator's fault, such as a failed disk, but not if all of them report
-            // it.
-            long internalErrorCount = errors.values().stream()
-                    .filter(error -> error.code() == ErrorCode.INTERNAL)
-                    .count();
-            if (internalErrorCount == coordinators.size()
-                    || elapsed.plusMillis(backoffMs).compareTo(retryTimeout) >= 0) {
+            if (isInternalErrorEverywhere(errors.values())) {
+                throw new ApiException(errors.values().iterator().next());
+            }
+            if (Duration.ofNanos(System.nanoTime() - startNanos)
+                            .plusMillis(backoffMs)
+                            .compareTo(retryTimeout)
+                    >= 0) {
                 throw combineErrors(errors);
             }
             sleepWithJitter(backoffMs);
         }
     }
 
-    private static <T> T parseResponse(HttpTransport.Response response, Class<T> type) throws IOException {
-        try {
-            if (response.status() < HttpURLConnection.HTTP_MULT_CHOICE) {
-                return ApiJson.MAPPER.readValue(response.body(), type);
-            }
-            ApiError error = ApiJson.MAPPER.readValue(response.body(), ApiError.class);
-            if (error != null && error.code() != null) {
-                throw new ApiException(error);
-            }
-            throw new IOException("HTTP status " + response.status() + " without an error code");
-        } catch (JsonProcessingException e) {
-            throw new IOException("HTTP status " + response.status() + " with an unexpected body", e);
-        }
+    /** An internal error may be local to one coordinator, such as a failed disk, unless all of them report one. */
+    private static boolean isInternalErrorEverywhere(Collection<ApiError> errors) {
+        return errors.stream().allMatch(error -> error.code() == ErrorCode.INTERNAL);
     }
 
     private static ApiError convertFailure(IOException failure) {
@@ -123,7 +110,8 @@ final class FailoverTransport {
     private static ApiException combineErrors(Map<URI, ApiError> errors) {
         StringJoiner message = new StringJoiner("; ", "no coordinator served the request (", ")");
         for (Map.Entry<URI, ApiError> entry : errors.entrySet()) {
-            if (entry.getValue().code() != ErrorCode.UNAVAILABLE) {
+            ErrorCode code = entry.getValue().code();
+            if (code == ErrorCode.QUEUE_FULL || code == ErrorCode.OVERLOADED) {
                 return new ApiException(entry.getValue());
             }
             message.add(entry.getKey() + ": " + entry.getValue().message());

@@ -1,5 +1,8 @@
 package io.mergeq.api.client;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.mergeq.api.ApiError;
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.config.ClientConfig;
 import java.io.IOException;
@@ -30,7 +33,41 @@ final class HttpTransport {
     private final String token;
     private final @Nullable SSLSocketFactory socketFactory;
 
-    record Response(int status, String body) {}
+    record Response(int status, String body) {
+        static Response readFrom(HttpURLConnection connection) throws IOException {
+            int status = connection.getResponseCode();
+            try (InputStream input = status >= HttpURLConnection.HTTP_BAD_REQUEST
+                    ? connection.getErrorStream()
+                    : connection.getInputStream()) {
+                return new Response(
+                        status, input == null ? "" : new String(input.readAllBytes(), StandardCharsets.UTF_8));
+            }
+        }
+
+        /** Returns the body of a success, and throws that of a failure as an {@link ApiException}. */
+        <T> T parseBody(Class<T> type) throws IOException {
+            if (status >= HttpURLConnection.HTTP_MULT_CHOICE) {
+                throw parseError();
+            }
+            return parseJson(type);
+        }
+
+        ApiException parseError() throws IOException {
+            ApiError error = parseJson(ApiError.class);
+            if (error == null || error.code() == null) {
+                throw new IOException("HTTP status " + status + " without an error code");
+            }
+            return new ApiException(error);
+        }
+
+        private <T> T parseJson(Class<T> type) throws IOException {
+            try {
+                return ApiJson.MAPPER.readValue(body, type);
+            } catch (JsonProcessingException e) {
+                throw new IOException("HTTP status " + status + " with an unexpected body", e);
+            }
+        }
+    }
 
     HttpTransport(String token, @Nullable SSLSocketFactory socketFactory) {
         this.token = token;
@@ -69,7 +106,7 @@ final class HttpTransport {
     /** Returns an authenticated connection that has not sent anything yet. */
     HttpURLConnection openConnection(URI coordinator, ApiRequest request, int timeoutMs) throws IOException {
         HttpURLConnection connection = (HttpURLConnection)
-                coordinator.resolve(request.target()).toURL().openConnection();
+                URI.create(coordinator + request.target()).toURL().openConnection();
         if (socketFactory != null && connection instanceof HttpsURLConnection secureConnection) {
             secureConnection.setSSLSocketFactory(socketFactory);
         }
@@ -91,11 +128,6 @@ final class HttpTransport {
             connection.setDoOutput(true);
             ApiJson.MAPPER.writeValue(connection.getOutputStream(), body);
         }
-        int status = connection.getResponseCode();
-        try (InputStream input = status >= HttpURLConnection.HTTP_BAD_REQUEST
-                ? connection.getErrorStream()
-                : connection.getInputStream()) {
-            return new Response(status, input == null ? "" : new String(input.readAllBytes(), StandardCharsets.UTF_8));
-        }
+        return Response.readFrom(connection);
     }
 }

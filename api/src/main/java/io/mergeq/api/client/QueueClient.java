@@ -1,7 +1,6 @@
 package io.mergeq.api.client;
 
 import io.mergeq.api.ApiException;
-import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
@@ -147,11 +146,9 @@ public final class QueueClient {
     /** Returns the status of the coordinator at {@code url}, ready or not, in one attempt. */
     public NodeStatus getNodeStatus(URI url) {
         try {
-            return ApiJson.MAPPER.readValue(
-                    http.sendRequest(url, ApiRequest.createGet("/healthz"), NODE_STATUS_TIMEOUT)
-                            .body(),
-                    NodeStatus.class);
-        } catch (IOException e) {
+            return http.sendRequest(url, ApiRequest.createGet("/healthz"), NODE_STATUS_TIMEOUT)
+                    .parseBody(NodeStatus.class);
+        } catch (IOException | ApiException e) {
             throw new ApiException(ErrorCode.UNAVAILABLE, url + ": " + e.getMessage());
         }
     }

@@ -8,6 +8,8 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.Token;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +34,7 @@ class FailoverTransportTest {
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
 
     private final List<Closeable> servers = new ArrayList<>();
+    private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void closeServers() throws IOException {
@@ -96,6 +101,47 @@ class FailoverTransportTest {
                 .hasMessageContainingAll(paused.toString(), unavailable.toString());
     }
 
+    @Test
+    void prefersARefusalBecauseOfLoadAfterRetryTimeout() throws IOException {
+        // The refusal's retry delay exceeds this timeout.
+        FailoverTransport transport = createTransport(
+                Duration.ofSeconds(4),
+                startFailingServer(ErrorCode.UNAVAILABLE),
+                startFailingServer(ErrorCode.QUEUE_FULL));
+
+        assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.QUEUE_FULL));
+    }
+
+    @Test
+    void reportsOutageAsRetryableDespiteOneInternalError() throws IOException {
+        FailoverTransport transport = createTransport(
+                Duration.ZERO, startFailingServer(ErrorCode.INTERNAL), startFailingServer(ErrorCode.UNAVAILABLE));
+
+        assertThatThrownBy(() -> transport.sendRequest(REQUEST, SubmitResponse.class))
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE))
+                .hasMessageContaining("INTERNAL");
+    }
+
+    @Test
+    void keepsThePathOfACoordinatorUrl() throws IOException {
+        URI url = startServer(200, SUCCESS_BODY, Duration.ZERO).resolve("/queue");
+
+        createTransport(LONG_TIMEOUT, url).sendRequest(REQUEST, SubmitResponse.class);
+
+        assertThat(requestedPaths).containsOnly("/queue/v1/changes");
+    }
+
+    @Test
+    void doesNotReadAnErrorBodyAsANodeStatus() throws IOException {
+        URI url = startFailingServer(ErrorCode.UNAVAILABLE);
+        QueueClient client = new QueueClient(new ClientConfig(List.of(url), Token.generate(), Optional.empty()));
+
+        assertThatThrownBy(() -> client.getNodeStatus(url)).isInstanceOf(ApiException.class);
+    }
+
     private static FailoverTransport createTransport(Duration retryTimeout, URI... coordinators) {
         return new FailoverTransport(List.of(coordinators), 0, new HttpTransport("token", null), retryTimeout);
     }
@@ -118,6 +164,7 @@ class FailoverTransportTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
+                requestedPaths.add(exchange.getRequestURI().getPath());
                 exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
                 Thread.sleep(delay.toMillis());
                 exchange.sendResponseHeaders(status, 0);

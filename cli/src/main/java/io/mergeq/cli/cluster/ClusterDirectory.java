@@ -43,9 +43,12 @@ public record ClusterDirectory(Path root) {
         }
     }
 
+    public boolean containsCoordinator() throws IOException {
+        return !listNodeDirectories(NodeRole.COORDINATOR).isEmpty();
+    }
+
     boolean containsCluster() throws IOException {
-        return Files.exists(getClientConfigFile())
-                || !listNodeDirectories(NodeRole.COORDINATOR).isEmpty();
+        return Files.exists(getClientConfigFile()) || containsCoordinator();
     }
 
     /** Waits until no other command modifies this directory. Closing the result releases the lock. */

@@ -25,7 +25,7 @@ final class ClusterDirectoryOption {
 
     ClusterDirectory requireCluster() throws IOException {
         ClusterDirectory directory = getDirectory();
-        if (directory.listNodeDirectories(NodeRole.COORDINATOR).isEmpty()) {
+        if (!directory.containsCoordinator()) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,
                     "--data-dir " + directory.root()

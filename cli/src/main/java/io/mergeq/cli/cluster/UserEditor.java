@@ -2,6 +2,7 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Role;
 import io.mergeq.config.User;
 import io.mergeq.config.UsersFile;
@@ -18,7 +19,8 @@ final class UserEditor {
 
     UserEditor(ClusterDirectory directory) throws IOException {
         for (Path nodeDirectory : directory.listNodeDirectories(NodeRole.COORDINATOR)) {
-            Path file = nodeDirectory.resolve(UsersFile.FILE_NAME);
+            CoordinatorConfig config = CoordinatorConfig.load(NodeRole.COORDINATOR.getConfigFile(nodeDirectory));
+            Path file = ((UsersFile) config.credentials().users()).getPath();
             usersByFile.put(file, new ArrayList<>(UsersFile.load(file)));
         }
     }

@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 /** The record files under some paths, recognized by their first line. */
 public final class RecordFiles {
     private static final Pattern FILE_NAME = Pattern.compile(".*\\.jsonl(?:\\.(\\d{1,9}))?(?:\\.gz)?");
-    /** Reaches {@code MACHINE/NODE/data/FILE}, but not the files inside a worker's git checkouts. */
+    /** Reaches {@code MACHINE/NODE/data/FILE}. */
     private static final int MAX_DEPTH = 4;
 
     final List<Path> eventLogs = new ArrayList<>();
@@ -64,13 +64,18 @@ public final class RecordFiles {
         for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
             Path entry = directory.resolve(name);
             if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
-                candidates.addAll(depth > 1 ? listCandidates(entry, depth - 1) : List.of());
+                candidates.addAll(depth > 1 && !holdsCheckouts(entry) ? listCandidates(entry, depth - 1) : List.of());
             } else if (FILE_NAME.matcher(name).matches()) {
                 candidates.add(entry);
             }
         }
         Collections.sort(candidates);
         return candidates;
+    }
+
+    /** The files in a worker's checkouts belong to the repository, whatever their names. */
+    private static boolean holdsCheckouts(Path directory) {
+        return directory.endsWith("builds") && Files.exists(directory.resolveSibling("activity.jsonl"));
     }
 
     private boolean addFile(Path file) {

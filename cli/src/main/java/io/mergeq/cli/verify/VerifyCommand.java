@@ -6,6 +6,7 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.cluster.ClusterDirectory;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.simulator.check.HistoryChecker;
 import io.mergeq.simulator.workload.WorkloadFile;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "PATH",
-            description = "Record files, or directories to search for them. Default: the local cluster's directory.")
+            description =
+                    "Record files, or directories to search for them. Default: the cluster directory that holds the client configuration.")
     private List<Path> paths = new ArrayList<>();
 
     @Option(names = "--data-dir", paramLabel = "DIR", description = "A local cluster's directory; the same as a PATH.")
@@ -99,12 +102,12 @@ public final class VerifyCommand implements Callable<Integer> {
     private Verification verifyCluster() throws IOException {
         List<Path> roots = new ArrayList<>(dataDirectories);
         roots.addAll(paths);
-        Path localDirectory = ClientOptions.getDefaultClusterDirectory();
-        if (roots.isEmpty()
-                && configFile == null
-                && System.getenv("MERGEQ_CONFIG") == null
-                && Files.exists(localDirectory)) {
-            roots.add(localDirectory);
+        if (roots.isEmpty()) {
+            Path file = Objects.requireNonNullElseGet(configFile, ClientOptions::getDefaultConfigFile);
+            ClusterDirectory directory = new ClusterDirectory(file.resolveSibling(""));
+            if (directory.containsCoordinator()) {
+                roots.add(directory.root());
+            }
         }
         RecordFiles files = RecordFiles.findFiles(roots);
         EventSource events = selectEventSource(files.eventLogs, roots);

@@ -115,6 +115,25 @@ class ClusterCommandTest {
         assertThat(credentials.findUser(token)).isEmpty();
     }
 
+    @Test
+    void revokesTokenInTheUsersFileThatTheCoordinatorReads() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        runClusterCommand("add-user", "mei").assertSuccess();
+        Path configFile = root.resolve("coordinator-1/coordinator.yaml");
+        Files.copy(configFile.resolveSibling("users.yaml"), root.resolve("shared-users.yaml"));
+        Files.writeString(configFile, Files.readString(configFile).replace("./users.yaml", "../shared-users.yaml"));
+
+        runClusterCommand("remove-user", "mei").assertSuccess();
+
+        assertThat(CoordinatorConfig.load(configFile)
+                        .credentials()
+                        .users()
+                        .getUsersByTokenHash()
+                        .values())
+                .map(User::name)
+                .containsExactly("admin");
+    }
+
     private CommandResult runClusterCommand(String subcommand, String... arguments) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("cluster", subcommand, "--data-dir=" + root), Arrays.stream(arguments))

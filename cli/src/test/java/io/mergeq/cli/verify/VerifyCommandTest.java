@@ -176,6 +176,15 @@ class VerifyCommandTest {
                 .assertExitStatus(ExitStatus.NEGATIVE_RESULT);
     }
 
+    @Test
+    void ignoresFilesInAWorkersCheckouts() throws IOException {
+        RecordScript.writeRecords(VALID_RUN, directory);
+        Path checkout = Files.createDirectories(directory.resolve("w1/builds/0/checkout"));
+        Files.writeString(checkout.resolve("data.jsonl"), "[1]\n");
+
+        runVerify("--strict", directory.resolve("w1").toString()).assertSuccess();
+    }
+
     private CommandResult runVerify(String... flags) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("verify", "--json", directory.toString()), Stream.of(flags))

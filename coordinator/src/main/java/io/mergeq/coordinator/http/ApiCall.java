@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import io.mergeq.api.ApiException;
@@ -13,8 +14,11 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated request. An accessor throws an {@link ApiException} that names an invalid parameter. */
@@ -60,8 +64,9 @@ final class ApiCall {
         return BuildLog.parseBuildId("id", context.pathParam("id"));
     }
 
-    /** Refuses repeated query parameters and those other than {@code names}, so that a misspelled filter is noticed. */
-    void checkParameterNames(String... names) {
+    /** Refuses malformed or repeated query parameters and those other than {@code names}, so that no filter is ignored. */
+    void checkParameters(String... names) {
+        Splitter.on('&').split(Objects.toString(context.queryString(), "")).forEach(ApiCall::checkEncoding);
         context.queryParamMap().forEach((name, values) -> {
             if (!List.of(names).contains(name)) {
                 throw ApiException.forField(
@@ -126,5 +131,14 @@ final class ApiCall {
     /** Returns the query parameter {@code wait_ms}, which is zero by default. */
     Duration getWait() {
         return Duration.ofMillis(getLongParameter("wait_ms", 0, 0, ApiLimits.MAX_WAIT_MS));
+    }
+
+    /** Javalin omits a parameter with a malformed escape sequence, and replaces bytes that are not UTF-8. */
+    private static void checkEncoding(String parameter) {
+        try {
+            UrlEncoded.decodeUtf8To(parameter, 0, parameter.length(), new Fields());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.forField(parameter.split("=", 2)[0], "must be percent-encoded UTF-8");
+        }
     }
 }

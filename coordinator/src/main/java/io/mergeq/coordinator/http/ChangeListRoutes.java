@@ -35,7 +35,7 @@ final class ChangeListRoutes {
     private record QueueRead(List<ChangeSummary> pending, long finalCount) {}
 
     private ChangePage listChanges(ApiCall call) {
-        call.checkParameterNames("state", "author", "target", "cursor", "limit");
+        call.checkParameters("state", "author", "target", "cursor", "limit");
         ChangeFilter filter = parseFilter(call);
         ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
         int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);

@@ -35,7 +35,7 @@ final class ChangeRoutes {
     }
 
     private Object getChange(ApiCall call) {
-        call.checkParameterNames("wait_ms");
+        call.checkParameters("wait_ms");
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
         ChangeDetail change = readChange(id);

@@ -48,7 +48,7 @@ final class ChangeSearchRoutes {
     }
 
     private ChangeSearchPage searchChanges(ApiCall call) {
-        call.checkParameterNames("query", "state", "offset", "limit");
+        call.checkParameters("query", "state", "offset", "limit");
         String query = Objects.requireNonNullElse(call.findParameter("query"), "");
         ChangeState state = call.findEnumParameter("state", ChangeState.class);
         long offset = call.getLongParameter("offset", 0, 0, Integer.MAX_VALUE);

@@ -60,7 +60,7 @@ final class ControlRoutes {
                         ErrorCode.PERMISSION_DENIED,
                         "controls require the role administrator, which user " + call.getUserName() + " lacks");
             }
-            call.checkParameterNames("control_version");
+            call.checkParameters("control_version");
             return applyControl(parser.apply(call), call.findLongParameter("control_version"));
         });
     }
@@ -72,7 +72,7 @@ final class ControlRoutes {
     }
 
     private ControlPage listControls(ApiCall call) {
-        call.checkParameterNames("cursor", "limit");
+        call.checkParameters("cursor", "limit");
         int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
         // This read makes the history query linearizable.
         readControlVersion();

@@ -27,7 +27,7 @@ final class EventRoutes {
     }
 
     private Object getEvents(ApiCall call) {
-        call.checkParameterNames("cursor", "limit", "wait_ms");
+        call.checkParameters("cursor", "limit", "wait_ms");
         int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_EVENT_PAGE_SIZE);
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();

@@ -60,7 +60,7 @@ final class EventStreamRoutes implements AutoCloseable {
     }
 
     private StreamingResponse openStream(ApiCall call) {
-        call.checkParameterNames("cursor");
+        call.checkParameters("cursor");
         long lastSequence = events.readLastSequence();
         long cursor = call.getLongHeader(
                 "Last-Event-ID", call.getLongParameter("cursor", lastSequence, 0, lastSequence), 0, lastSequence);

@@ -5,7 +5,6 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ErrorCode;
 import java.io.IOException;
-import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -18,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Gives the API's error body to requests that Jetty refuses before routing, such as those with a malformed URI. */
 final class ProtocolErrorHandler extends ErrorHandler {
     static ErrorCode getErrorCode(int status) {
-        return Stream.of(ErrorCode.values())
-                .filter(code -> code.getHttpStatus() == status)
-                .findFirst()
-                .orElse(HttpStatus.isClientError(status) ? ErrorCode.INVALID_REQUEST : ErrorCode.INTERNAL);
+        return switch (status) {
+            case HttpStatus.NOT_FOUND_404 -> ErrorCode.NOT_FOUND;
+            case HttpStatus.METHOD_NOT_ALLOWED_405 -> ErrorCode.METHOD_NOT_ALLOWED;
+            case HttpStatus.PAYLOAD_TOO_LARGE_413 -> ErrorCode.REQUEST_TOO_LARGE;
+            case HttpStatus.SERVICE_UNAVAILABLE_503 -> ErrorCode.UNAVAILABLE;
+            default -> HttpStatus.isClientError(status) ? ErrorCode.INVALID_REQUEST : ErrorCode.INTERNAL;
+        };
     }
 
     @Override

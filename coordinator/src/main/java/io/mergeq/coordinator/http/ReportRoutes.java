@@ -34,7 +34,7 @@ final class ReportRoutes {
     }
 
     private Object explainChange(ApiCall call) {
-        call.checkParameterNames("wait_ms");
+        call.checkParameters("wait_ms");
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
         return wait.isZero() || changes.readChange(id).state().isFinal()

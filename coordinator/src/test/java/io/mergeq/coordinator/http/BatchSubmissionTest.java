@@ -1,15 +1,17 @@
 package io.mergeq.coordinator.http;
 
-import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static io.mergeq.coordinator.http.ServerFixture.createRequest;
 import static io.mergeq.coordinator.http.ServerFixture.parseError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -53,11 +55,14 @@ class BatchSubmissionTest {
     }
 
     @Test
-    void refusesBatchBeyondThePendingLimitButAcceptsARetry() {
+    void refusesBatchBeyondThePendingLimitButAcceptsARetry() throws IOException {
         List<SubmitRequest> batch = IntStream.rangeClosed(0, ServerFixture.LIMITS.maxPendingChanges())
                 .mapToObj(index -> createRequest("c" + index, "x"))
                 .toList();
-        assertErrorCode(ErrorCode.QUEUE_FULL, () -> server.client.submitChanges(batch));
+        // The client would retry this refusal until its timeout.
+        HttpResponse<String> refusal =
+                server.sendPost("/v1/change-batches", ApiJson.formatJson(new BatchSubmitRequest(batch)));
+        assertThat(parseError(refusal).code()).isEqualTo(ErrorCode.QUEUE_FULL);
         assertThat(server.client.getQueueSummary().pendingCount()).isZero();
         for (int attempt = 0; attempt < 2; attempt++) {
             server.client.submitChanges(batch.subList(1, batch.size()));

@@ -14,7 +14,10 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.Token;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -113,5 +116,26 @@ class HttpServerTest {
         try (ServerFixture secureServer = new ServerFixture(secureCluster)) {
             assertThat(secureServer.client.getQueueSummary().budget()).isEqualTo(7);
         }
+    }
+
+    @Test
+    void refusesMalformedEscapeInsteadOfIgnoringItsParameter() throws IOException {
+        HttpRequest request = server.createBuilder("/v1/changes", "alice").build();
+        // URI rejects this request target.
+        try (Socket socket = new Socket(request.uri().getHost(), request.uri().getPort())) {
+            String authorization = request.headers().firstValue("Authorization").orElseThrow();
+            socket.getOutputStream()
+                    .write(("GET /v1/changes?author=100% HTTP/1.0\r\nAuthorization: " + authorization + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains(" 400 ", "author must be percent-encoded UTF-8");
+        }
+    }
+
+    @Test
+    void mapsJettysUnavailableStatusToARetryableCode() {
+        assertThat(ProtocolErrorHandler.getErrorCode(503)).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 }

@@ -154,6 +154,7 @@ class ReadRoutesTest {
         "/v1/changes?limit=0,limit",
         "/v1/changes?state=done,state",
         "/v1/changes?cursor=7,cursor",
+        "/v1/changes?author=%FF,author",
         "/v1/changes?status=pending,status",
         "/v1/changes?state=landed&target=x,target",
         "/v1/changes/a?wait_ms=x,wait_ms",
