@@ -52,6 +52,11 @@ public final class QueueClient {
         transport = new FailoverTransport(config.urls(), firstIndex, http, retryTimeout);
     }
 
+    /** Creates a client that sends every request to the coordinator at {@code url}. */
+    public static QueueClient forCoordinator(ClientConfig config, URI url, Duration retryTimeout) {
+        return new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), retryTimeout);
+    }
+
     public ControlClient getControls() {
         return new ControlClient(this, transport);
     }

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface LogEvent {
     /** Returns the id of the change that the event is about, which for a build is its head, if the event has one. */
     default @Nullable String findChangeId() {
-        return null;
+        if (this instanceof ChangeEvent event) {
+            return event.change();
+        }
+        return this instanceof BuildEvent event ? event.head() : null;
     }
 
     /** Returns this event with {@code mapper} applied to every change id. */
@@ -28,28 +31,18 @@ public sealed interface LogEvent {
             String change,
             @Nullable String author,
             @Nullable List<String> targets,
-            @Nullable String parent) implements LogEvent {
+            @Nullable String parent) implements LogEvent, ChangeEvent {
         public ChangeAccepted {
             requirePresent("change", change);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 
     @JsonTypeName("change_landed")
     record ChangeLanded(
-            String change, String build, @Nullable Long mainlineIndex) implements LogEvent {
+            String change, String build, @Nullable Long mainlineIndex) implements LogEvent, ChangeEvent {
         public ChangeLanded {
             requirePresent("change", change);
             requirePresent("build", build);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 
@@ -61,37 +54,22 @@ public sealed interface LogEvent {
             @Nullable String build,
             @Nullable String target,
             @Nullable String conflictsWith)
-            implements LogEvent {
+            implements LogEvent, ChangeEvent {
         public ChangeFailed {
             requirePresent("change", change);
             requirePresent("reason", reason);
         }
-
-        @Override
-        public String findChangeId() {
-            return change;
-        }
     }
 
     @JsonTypeName("change_cancelled")
-    record ChangeCancelled(String change, @Nullable String actor) implements LogEvent {
+    record ChangeCancelled(String change, @Nullable String actor) implements LogEvent, ChangeEvent {
         public ChangeCancelled {
             requirePresent("change", change);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 
     @JsonTypeName("urgency_changed")
-    record UrgencyChanged(String change, boolean urgent, String actor) implements LogEvent {
-        @Override
-        public String findChangeId() {
-            return change;
-        }
-    }
+    record UrgencyChanged(String change, boolean urgent, String actor) implements LogEvent, ChangeEvent {}
 
     @JsonTypeName("build_funded")
     record BuildFunded(
@@ -102,7 +80,7 @@ public sealed interface LogEvent {
             List<String> assumesNotLanded,
             @Nullable String session,
             @Nullable String worker)
-            implements LogEvent {
+            implements LogEvent, BuildEvent {
         public BuildFunded {
             requirePresent("build", build);
             requirePresent("head", head);
@@ -110,23 +88,13 @@ public sealed interface LogEvent {
             assumesLanded = List.copyOf(requirePresent("assumes_landed", assumesLanded));
             assumesNotLanded = List.copyOf(requirePresent("assumes_not_landed", assumesNotLanded));
         }
-
-        @Override
-        public String findChangeId() {
-            return head;
-        }
     }
 
     @JsonTypeName("build_cancel_requested")
     record BuildCancelRequested(
-            String build, @Nullable String head, @Nullable String reason) implements LogEvent {
+            String build, @Nullable String head, @Nullable String reason) implements LogEvent, BuildEvent {
         public BuildCancelRequested {
             requirePresent("build", build);
-        }
-
-        @Override
-        public @Nullable String findChangeId() {
-            return head;
         }
     }
 
@@ -137,15 +105,10 @@ public sealed interface LogEvent {
             String result,
             @Nullable List<String> failedTargets,
             @Nullable String message)
-            implements LogEvent {
+            implements LogEvent, BuildEvent {
         public BuildFinished {
             requirePresent("build", build);
             requirePresent("result", result);
-        }
-
-        @Override
-        public @Nullable String findChangeId() {
-            return head;
         }
     }
 
@@ -196,38 +159,23 @@ public sealed interface LogEvent {
     record LandingAbandoned(String intent, String reason) implements LogEvent {}
 
     @JsonTypeName("builds_invalidated")
-    record BuildsInvalidated(String change) implements LogEvent {
+    record BuildsInvalidated(String change) implements LogEvent, ChangeEvent {
         public BuildsInvalidated {
             requirePresent("change", change);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 
     @JsonTypeName("change_held")
-    record ChangeHeld(String change, String reason) implements LogEvent {
+    record ChangeHeld(String change, String reason) implements LogEvent, ChangeEvent {
         public ChangeHeld {
             requirePresent("change", change);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 
     @JsonTypeName("change_released")
-    record ChangeReleased(String change, List<String> targets) implements LogEvent {
+    record ChangeReleased(String change, List<String> targets) implements LogEvent, ChangeEvent {
         public ChangeReleased {
             requirePresent("change", change);
-        }
-
-        @Override
-        public String findChangeId() {
-            return change;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.mergeq.api.events;
 
+import io.mergeq.api.ApiJson;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
@@ -11,7 +12,6 @@ import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Verdict;
 import io.mergeq.core.WorkerSession;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ final class LogEventMapper {
             return new LogEvent.BuildFunded(
                     build.id().toString(),
                     build.head().value(),
-                    formatName(build.kind()),
+                    ApiJson.formatEnum(build.kind()),
                     mapAll(build.assumesLanded(), ChangeId::value),
                     mapAll(build.assumesNotLanded(), ChangeId::value),
                     build.session().value(),
@@ -34,14 +34,14 @@ final class LogEventMapper {
         } else if (event instanceof QueueEvent.BuildCancelRequested request) {
             BuildSpec build = request.build();
             return new LogEvent.BuildCancelRequested(
-                    build.id().toString(), build.head().value(), formatName(request.reason()));
+                    build.id().toString(), build.head().value(), ApiJson.formatEnum(request.reason()));
         } else if (event instanceof QueueEvent.BuildFinished finished) {
             BuildSpec build = finished.build();
             BuildReport report = finished.report();
             return new LogEvent.BuildFinished(
                     build.id().toString(),
                     build.head().value(),
-                    formatName(report.result()),
+                    ApiJson.formatEnum(report.result()),
                     report.result() == BuildResult.FAILED ? report.failedTargets() : null,
                     report.message().isEmpty() ? null : report.message());
         } else if (event instanceof QueueEvent.ChangeAccepted accepted) {
@@ -129,17 +129,13 @@ final class LogEventMapper {
         } else if (verdict instanceof Verdict.Failed failed) {
             return new LogEvent.ChangeFailed(
                     change,
-                    formatName(failed.reason()),
+                    ApiJson.formatEnum(failed.reason()),
                     failed.message(),
                     mapNullable(failed.build(), BuildId::toString),
                     failed.target(),
                     mapNullable(failed.conflictsWith(), ChangeId::value));
         }
         return new LogEvent.ChangeCancelled(change, ((Verdict.Cancelled) verdict).actor());
-    }
-
-    private static String formatName(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     private static <T> List<String> mapAll(List<T> values, Function<T, String> mapper) {

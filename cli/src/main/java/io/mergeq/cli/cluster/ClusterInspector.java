@@ -79,7 +79,7 @@ final class ClusterInspector {
     }
 
     private QueueClient createClient(URI url) {
-        return new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), REQUEST_TIMEOUT);
+        return QueueClient.forCoordinator(config, url, REQUEST_TIMEOUT);
     }
 
     private static NodeReport createReport(LocalNode node, boolean isLeader, String stateIfRunning) {

@@ -1,9 +1,9 @@
 package io.mergeq.cli.faults;
 
 import io.mergeq.api.ApiException;
-import io.mergeq.api.ApiJson;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.cli.replay.ClientHistoryEntry;
 import io.mergeq.cli.replay.ClientHistoryEntry.Operation;
 import io.mergeq.cli.replay.HistoryRecorder;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
@@ -37,16 +36,15 @@ final class PinnedClient {
     private final Random random;
 
     PinnedClient(ClientConfig config, URI url, AtomicReference<String> latestChange, Random random) {
-        this.client = new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), Duration.ZERO);
+        this.client = QueueClient.forCoordinator(config, url, Duration.ZERO);
         this.latestChange = latestChange;
         this.random = random;
     }
 
     /** Returns a change with a short build and a target of its own. */
     static SubmitRequest createIndependentChange(String id) {
-        return ApiJson.MAPPER.convertValue(
-                Map.of("id", id, "targets", List.of("//fault-test:" + id), "simulation", Map.of("duration_s", 0.5)),
-                SubmitRequest.class);
+        return new SubmitRequest(
+                id, null, null, List.of("//fault-test:" + id), 0, null, SimulationSpec.of(0.5, 0, List.of()));
     }
 
     void sendRequests(Path historyFile, CountDownLatch stopSignal) throws IOException, InterruptedException {
