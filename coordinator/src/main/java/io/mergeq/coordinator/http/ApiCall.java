@@ -54,9 +54,7 @@ final class ApiCall {
 
     /** Returns the path parameter {@code id}. */
     ChangeId getChangeId() {
-        String id = context.pathParam("id");
-        TextChecks.checkId("id", id);
-        return new ChangeId(id);
+        return new ChangeId(getIdParameter("id"));
     }
 
     /** Returns the path parameter {@code id} of a route for builds. */
@@ -86,6 +84,11 @@ final class ApiCall {
         return parseLong(name, findParameter(name), defaultValue, minimum, maximum);
     }
 
+    /** Returns the query parameter {@code limit}. */
+    int getPageSize(int defaultSize, int maxSize) {
+        return (int) getLongParameter("limit", defaultSize, 1, maxSize);
+    }
+
     long getLongHeader(String name, long defaultValue, long minimum, long maximum) {
         return parseLong(name, context.header(name), defaultValue, minimum, maximum);
     }
@@ -98,9 +101,13 @@ final class ApiCall {
 
     /** Returns the path parameter {@code name}. */
     String getWorkerName() {
-        String name = context.pathParam("name");
-        TextChecks.checkId("name", name);
-        return name;
+        return getIdParameter("name");
+    }
+
+    private String getIdParameter(String name) {
+        String id = context.pathParam(name);
+        TextChecks.checkId(name, id);
+        return id;
     }
 
     private static long parseLong(String name, @Nullable String text, long defaultValue, long minimum, long maximum) {

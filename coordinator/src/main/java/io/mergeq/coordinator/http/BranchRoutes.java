@@ -6,8 +6,6 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitResponse;
-import io.mergeq.config.Limits;
-import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Rejection;
@@ -23,18 +21,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Accepts branches of the repository. */
-final class BranchRoutes {
+/** Accepts branches of the repository. {@code branches} is empty in a cluster with simulated builds. */
+record BranchRoutes(PendingChangeLimit pendingLimit, Optional<BranchService> branches) {
     private static final long REPOSITORY_RETRY_AFTER_MS = 1_000;
-
-    private final Optional<BranchService> branches;
-    private final PendingChangeLimit pendingLimit;
-
-    /** Creates the routes. {@code branches} is empty in a cluster with simulated builds. */
-    BranchRoutes(QueueService service, Limits limits, Optional<BranchService> branches) {
-        this.pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
-        this.branches = branches;
-    }
 
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/branch-submissions", this::submitBranch);

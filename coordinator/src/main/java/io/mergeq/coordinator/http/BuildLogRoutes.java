@@ -10,14 +10,8 @@ import io.mergeq.core.BuildId;
 import java.io.IOException;
 
 /** Reads the log of one build. */
-final class BuildLogRoutes {
+record BuildLogRoutes(BuildLogReader logs) {
     private static final int MAX_CONCURRENT_READS = 16;
-
-    private final BuildLogReader logs;
-
-    BuildLogRoutes(BuildLogReader logs) {
-        this.logs = logs;
-    }
 
     void registerRoutes(ApiRouter router) {
         router.addLargeGet("/v1/builds/{id}/log", MAX_CONCURRENT_READS, this::getLog);

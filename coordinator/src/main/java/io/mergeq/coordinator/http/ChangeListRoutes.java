@@ -18,14 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the pending changes in queue order, followed by the final ones, newest first. */
-final class ChangeListRoutes {
+record ChangeListRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 100;
-
-    private final QueueService service;
-
-    ChangeListRoutes(QueueService service) {
-        this.service = service;
-    }
 
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/changes", this::listChanges);
@@ -38,7 +32,7 @@ final class ChangeListRoutes {
         call.checkParameters("state", "author", "target", "cursor", "limit");
         ChangeFilter filter = parseFilter(call);
         ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
-        int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+        int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
         // This read also makes the history query linearizable.
         QueueRead read = service.readState((queue, planner) -> new QueueRead(

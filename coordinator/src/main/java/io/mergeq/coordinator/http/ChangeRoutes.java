@@ -1,36 +1,17 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.ApiException;
-import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeDetail;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.BuildId;
+import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.Command;
-import io.mergeq.git.submission.AcceptedBranch;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Reads and cancels one change. */
-final class ChangeRoutes {
-    private final QueueService service;
-    private final VerdictWatcher watcher;
-    private final boolean hasRepository;
-
-    ChangeRoutes(QueueService service, VerdictWatcher watcher, boolean hasRepository) {
-        this.hasRepository = hasRepository;
-        this.service = service;
-        this.watcher = watcher;
-    }
-
+/** Reads, explains and cancels one change. */
+record ChangeRoutes(QueueService service, VerdictWatcher watcher, ChangeReader reader, ChangeExplainer explainer) {
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/changes/{id}", this::getChange);
+        router.addGet("/v1/changes/{id}/explanation", this::explainChange);
         router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
     }
 
@@ -38,53 +19,24 @@ final class ChangeRoutes {
         call.checkParameters("wait_ms");
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
-        ChangeDetail change = readChange(id);
+        ChangeDetail change = reader.readChange(id);
         return change.state().isFinal() || wait.isZero()
                 ? change
-                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> readChange(id));
+                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> reader.readChange(id));
+    }
+
+    private Object explainChange(ApiCall call) {
+        call.checkParameters("wait_ms");
+        ChangeId id = call.getChangeId();
+        Duration wait = call.getWait();
+        return wait.isZero() || reader.readChange(id).state().isFinal()
+                ? explainer.explainChange(id)
+                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> explainer.explainChange(id));
     }
 
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
         Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), call.isAdministrator()));
-        return readChange(id);
-    }
-
-    ChangeDetail readChange(ChangeId id) {
-        ChangeDetail change = readChangeState(id);
-        if (!hasRepository) {
-            return change;
-        }
-        AcceptedBranch branch = AcceptedBranch.fromSubmission(
-                service.readSubmissions(view -> Objects.requireNonNull(view.findSubmission(id)))
-                        .join());
-        return change.withBranch(new BranchDetail(
-                branch.change().branch(),
-                branch.change().commit(),
-                branch.analysis().allTargetsReason()));
-    }
-
-    private ChangeDetail readChangeState(ChangeId id) {
-        // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
-        return service.readState((queue, planner) ->
-                        Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))
-                .join()
-                .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
-                        .map(change -> ChangeMapper.toDetail(change.outcome(), readChargedBuilds(change.outcome()))))
-                .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "change " + id + " does not exist"));
-    }
-
-    private Set<BuildId> readChargedBuilds(ChangeOutcome outcome) {
-        List<BuildId> unfinishedBuilds = outcome.builds().stream()
-                .filter(build -> build.completion() == null)
-                .map(build -> build.spec().id())
-                .toList();
-        if (unfinishedBuilds.isEmpty()) {
-            return Set.of();
-        }
-        return service.readState((queue, planner) -> unfinishedBuilds.stream()
-                        .filter(build -> queue.getLedger().findChargedBuild(build) != null)
-                        .collect(Collectors.toSet()))
-                .join();
+        return reader.readChange(id);
     }
 }

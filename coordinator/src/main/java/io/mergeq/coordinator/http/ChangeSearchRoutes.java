@@ -8,8 +8,6 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.FinalChange;
 import java.time.Clock;
 import java.util.Collection;
@@ -21,12 +19,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Searches the pending changes and the latest final ones, outside the state thread. */
-final class ChangeSearchRoutes {
+record ChangeSearchRoutes(QueueService service, RecentOutcomes outcomes, Clock clock) {
     private static final int DEFAULT_PAGE_SIZE = 100;
-
-    private final QueueService service;
-    private final RecentOutcomes outcomes;
-    private final Clock clock;
 
     private record Candidate(ChangeSummary summary, List<String> targets) {
         boolean matchesText(Predicate<String> filter) {
@@ -35,12 +29,6 @@ final class ChangeSearchRoutes {
                     || filter.test(summary.author())
                     || targets.stream().anyMatch(filter);
         }
-    }
-
-    ChangeSearchRoutes(QueueService service, RecentOutcomes outcomes, Clock clock) {
-        this.service = service;
-        this.outcomes = outcomes;
-        this.clock = clock;
     }
 
     void registerRoutes(ApiRouter router) {
@@ -52,7 +40,7 @@ final class ChangeSearchRoutes {
         String query = Objects.requireNonNullElse(call.findParameter("query"), "");
         ChangeState state = call.findEnumParameter("state", ChangeState.class);
         long offset = call.getLongParameter("offset", 0, 0, Integer.MAX_VALUE);
-        long limit = call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+        int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
         Predicate<String> filter = Pattern.compile(
                         query, Pattern.LITERAL | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
                 .asPredicate();
@@ -83,25 +71,8 @@ final class ChangeSearchRoutes {
         }
         FinalChange exactMatch = query.isEmpty() ? null : service.getHistory().findChange(new ChangeId(query));
         if (exactMatch != null) {
-            candidates.put(query, new Candidate(summarizeOutcome(exactMatch.outcome()), List.of()));
+            candidates.put(query, new Candidate(ChangeMapper.toSummary(exactMatch.outcome()), List.of()));
         }
         return candidates.values();
-    }
-
-    private static ChangeSummary summarizeOutcome(ChangeOutcome outcome) {
-        ChangeSpec spec = outcome.spec();
-        return new ChangeSummary(
-                spec.id().value(),
-                ChangeState.of(outcome.verdict().state()),
-                null,
-                outcome.sequence(),
-                false,
-                spec.author(),
-                spec.title(),
-                outcome.acceptedAtMs(),
-                outcome.resolvedAtMs(),
-                spec.targets().size(),
-                0,
-                0);
     }
 }

@@ -17,14 +17,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies administrators' controls, and lists their uses. */
-final class ControlRoutes {
+record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private static final int DEFAULT_PAGE_SIZE = 100;
-
-    private final QueueService service;
-
-    ControlRoutes(QueueService service) {
-        this.service = service;
-    }
 
     void registerRoutes(ApiRouter router) {
         addControl(
@@ -68,12 +62,12 @@ final class ControlRoutes {
     private QueueSummary applyControl(Command.Control control, @Nullable Long observedVersion) {
         long version = observedVersion == null ? readControlVersion() : observedVersion;
         Commands.commitCommand(service, new Command.ApplyControl(control, version));
-        return new QueueRoutes(service).readSummary();
+        return queueRoutes.readSummary();
     }
 
     private ControlPage listControls(ApiCall call) {
         call.checkParameters("cursor", "limit");
-        int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
+        int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
         // This read makes the history query linearizable.
         readControlVersion();
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);

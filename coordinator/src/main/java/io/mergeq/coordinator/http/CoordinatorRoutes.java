@@ -18,17 +18,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Reports the health of every coordinator, because the web page may contact only its own. It needs no quorum. */
-final class CoordinatorRoutes {
+record CoordinatorRoutes(CoordinatorConfig config) {
     private static final long MAX_AGE_MS = 1_000;
 
     /** The cache limits this to one short-lived thread per coordinator. */
     private static final Executor EXECUTOR = task -> new Thread(task, "health-probe").start();
-
-    private final CoordinatorConfig config;
-
-    CoordinatorRoutes(CoordinatorConfig config) {
-        this.config = config;
-    }
 
     void registerRoutes(ApiRouter router) {
         Supplier<CoordinatorList> coordinators =

@@ -13,14 +13,8 @@ import java.time.Duration;
 import java.util.List;
 
 /** Serves the event log from a cursor, which is the sequence of the last event that the client has seen. */
-final class EventRoutes {
+record EventRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
-
-    private final QueueService service;
-
-    EventRoutes(QueueService service) {
-        this.service = service;
-    }
 
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/events", this::getEvents);
@@ -28,7 +22,7 @@ final class EventRoutes {
 
     private Object getEvents(ApiCall call) {
         call.checkParameters("cursor", "limit", "wait_ms");
-        int limit = (int) call.getLongParameter("limit", DEFAULT_PAGE_SIZE, 1, ApiLimits.MAX_EVENT_PAGE_SIZE);
+        int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_EVENT_PAGE_SIZE);
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();
         long lastSequence = readLastSequence();

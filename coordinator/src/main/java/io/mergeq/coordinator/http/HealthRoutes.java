@@ -8,12 +8,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.replication.ReplicationStatus;
 
 /** The probes that need neither credentials nor a quorum. */
-final class HealthRoutes {
-    private final QueueService service;
-
-    HealthRoutes(QueueService service) {
-        this.service = service;
-    }
+record HealthRoutes(QueueService service) {
 
     static NodeStatus getNodeStatus(QueueService service) {
         ReplicationStatus status = service.getNodeStatus();

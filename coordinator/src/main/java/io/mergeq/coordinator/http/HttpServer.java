@@ -3,17 +3,19 @@ package io.mergeq.coordinator.http;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;
-import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
-import io.javalin.http.HttpResponseException;
-import io.mergeq.api.ApiLimits;
+import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.OpenApiDocument;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.Limits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
+import io.mergeq.coordinator.reporting.ChangeExplainer;
+import io.mergeq.coordinator.reporting.RecentOutcomes;
+import io.mergeq.coordinator.reporting.StatisticsReporter;
 import io.mergeq.coordinator.submission.BranchService;
 import java.time.Clock;
 import java.util.List;
@@ -21,21 +23,11 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.SecureRequestCustomizer;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The HTTP server of one coordinator. */
 public final class HttpServer implements AutoCloseable {
-    /** Threads beyond the limit on requests, so that refusals and health probes are answered under overload. */
-    private static final int SPARE_THREAD_COUNT = 64;
 
     private static final int LONG_POLL_THREAD_COUNT = 32;
-    private static final int ACCEPT_QUEUE_SIZE = 1_024;
 
     private final VerdictWatcher watcher;
     private final QueueMonitor monitor;
@@ -50,7 +42,7 @@ public final class HttpServer implements AutoCloseable {
         monitor = QueueMonitor.start(service, Clock.systemUTC());
         eventStreams = new EventStreamRoutes(service);
         javalin = Javalin.create(settings -> {
-            configureServer(settings, config);
+            ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
             registerRoutes(settings.routes, config, service, logs, branches);
         });
@@ -100,53 +92,37 @@ public final class HttpServer implements AutoCloseable {
                 config.credentials(),
                 new RequestBodyReader(config.limits().maxRequestBytes()),
                 longPollExecutor);
+        Clock clock = Clock.systemUTC();
         new HealthRoutes(service).registerRoutes(routes);
-        new SubmissionRoutes(service, config.limits(), branches.isPresent()).registerRoutes(router);
-        new BranchRoutes(service, config.limits(), branches).registerRoutes(router);
-        ChangeRoutes changes = new ChangeRoutes(service, watcher, branches.isPresent());
-        changes.registerRoutes(router);
-        new ReportRoutes(service, watcher, changes, Clock.systemUTC()).registerRoutes(router);
         routes.get(
                 "/metrics",
                 context -> context.contentType(QueueMonitor.CONTENT_TYPE).result(monitor.formatMetrics()));
         Supplier<Object> openApi = Suppliers.memoize(OpenApiDocument::createDocument);
         routes.get("/openapi.json", context -> Responses.writeJson(context, openApi.get()));
-        eventStreams.registerRoutes(router);
+
+        Limits limits = config.limits();
+        PendingChangeLimit pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
+        new SubmissionRoutes(service, pendingLimit, limits.maxTargetsPerChange(), branches.isPresent())
+                .registerRoutes(router);
+        new BranchRoutes(pendingLimit, branches).registerRoutes(router);
+
+        RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
+        ChangeReader reader = new ChangeReader(service, branches.isPresent());
+        ChangeExplainer explainer = new ChangeExplainer(service, outcomes, reader::readChange, clock);
+        new ChangeRoutes(service, watcher, reader, explainer).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
-        new BackupRoutes(new BackupWriter(service, config, Clock.systemUTC())).registerRoutes(router);
-        new CoordinatorRoutes(config).registerRoutes(router);
-        new QueueRoutes(service).registerRoutes(router);
+        new ChangeSearchRoutes(service, outcomes, clock).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);
+        StatisticsReporter statistics = new StatisticsReporter(service, outcomes, clock);
+        router.addGet("/v1/statistics", call -> statistics.getStatistics());
+
+        QueueRoutes queueRoutes = new QueueRoutes(service);
+        queueRoutes.registerRoutes(router);
+        new ControlRoutes(service, queueRoutes).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);
-        new ControlRoutes(service).registerRoutes(router);
-    }
-
-    private static void configureServer(JavalinConfig settings, CoordinatorConfig config) {
-        settings.startup.showJavalinBanner = false;
-        settings.startup.showOldJavalinVersionWarning = false;
-        settings.startup.startupWatcherEnabled = false;
-        settings.http.prefer405over404 = true;
-        QueuedThreadPool threadPool = new QueuedThreadPool(ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
-        threadPool.setName("http");
-        settings.jetty.threadPool = threadPool;
-        settings.jetty.addConnector((server, http) -> createConnector(server, http, config));
-        settings.jetty.modifyServer(server -> server.setErrorHandler(new ProtocolErrorHandler()));
-        settings.routes.exception(Exception.class, Responses::writeFailure);
-        settings.routes.exception(HttpResponseException.class, Responses::writeFailure);
-    }
-
-    private static ServerConnector createConnector(Server server, HttpConfiguration http, CoordinatorConfig config) {
-        SslContextFactory.Server tls = null;
-        if (config.tls().isPresent()) {
-            tls = new SslContextFactory.Server();
-            tls.setSslContext(config.tls().get().createSslContext());
-            // Clients verify the host name. Jetty's own SNI check would refuse those that connect by IP address.
-            http.addCustomizer(new SecureRequestCustomizer(false));
-        }
-        ServerConnector connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
-        connector.setHost(config.listenHost());
-        connector.setPort(config.getSelf().httpAddress().port());
-        connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
-        return connector;
+        eventStreams.registerRoutes(router);
+        new CoordinatorRoutes(config).registerRoutes(router);
+        new BackupRoutes(new BackupWriter(service, config, clock)).registerRoutes(router);
+        router.addGet("/v1/user", call -> new UserDetail(call.getUserName(), call.isAdministrator()));
     }
 }

@@ -46,14 +46,16 @@ final class PendingChangeLimit {
                             - freeCount;
                 })
                 .join();
-        if (excessCount > 0
-                && excessCount
-                        > ids.stream()
-                                .filter(id -> service.getHistory().findChange(id) != null)
-                                .count()) {
+        if (excessCount > 0 && excessCount > countFinalChanges(ids)) {
             throw new ApiException(
                     ErrorCode.QUEUE_FULL, "the queue is at its limit of " + maxPendingCount + " pending changes");
         }
+    }
+
+    private long countFinalChanges(List<ChangeId> ids) {
+        return ids.stream()
+                .filter(id -> service.getHistory().findChange(id) != null)
+                .count();
     }
 
     private synchronized boolean consumeGrant(int count) {

@@ -13,12 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Summarizes the queue and the cluster. */
-final class QueueRoutes {
-    private final QueueService service;
-
-    QueueRoutes(QueueService service) {
-        this.service = service;
-    }
+record QueueRoutes(QueueService service) {
 
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/queue", call -> readSummary());

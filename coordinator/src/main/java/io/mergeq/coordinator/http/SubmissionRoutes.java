@@ -9,7 +9,6 @@ import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
-import io.mergeq.config.Limits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
@@ -25,18 +24,8 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Accepts changes. */
-final class SubmissionRoutes {
-    private final QueueService service;
-    private final boolean hasRepository;
-    private final int maxTargetCount;
-    private final PendingChangeLimit pendingLimit;
-
-    SubmissionRoutes(QueueService service, Limits limits, boolean hasRepository) {
-        this.hasRepository = hasRepository;
-        this.service = service;
-        this.maxTargetCount = limits.maxTargetsPerChange();
-        this.pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
-    }
+record SubmissionRoutes(
+        QueueService service, PendingChangeLimit pendingLimit, int maxTargetCount, boolean hasRepository) {
 
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/changes", this::submitChange);

@@ -28,7 +28,7 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
     @Override
     public void storeLog(
             BuildLogProto.StoreLogRequest request, StreamObserver<BuildLogProto.StoreLogResponse> observer) {
-        Status status = tryStore(request);
+        Status status = tryStoreLog(request);
         if (status.isOk()) {
             observer.onNext(BuildLogProto.StoreLogResponse.getDefaultInstance());
             observer.onCompleted();
@@ -37,7 +37,7 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
         }
     }
 
-    private Status tryStore(BuildLogProto.StoreLogRequest request) {
+    private Status tryStoreLog(BuildLogProto.StoreLogRequest request) {
         if (request.getGzipContent().size() > LogCompression.MAX_LOG_BYTES) {
             return Status.INVALID_ARGUMENT.withDescription(
                     "gzip_content exceeds " + LogCompression.MAX_LOG_BYTES + " bytes");

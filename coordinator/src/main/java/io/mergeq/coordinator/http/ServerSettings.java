@@ -1,0 +1,52 @@
+package io.mergeq.coordinator.http;
+
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.HttpResponseException;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.config.CoordinatorConfig;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** The connector, threads and error handlers of Javalin and Jetty. */
+final class ServerSettings {
+    /** Threads beyond the limit on requests, so that refusals and health probes are answered under overload. */
+    private static final int SPARE_THREAD_COUNT = 64;
+
+    private static final int ACCEPT_QUEUE_SIZE = 1_024;
+
+    private ServerSettings() {}
+
+    static void configureServer(JavalinConfig settings, CoordinatorConfig config) {
+        settings.startup.showJavalinBanner = false;
+        settings.startup.showOldJavalinVersionWarning = false;
+        settings.startup.startupWatcherEnabled = false;
+        settings.http.prefer405over404 = true;
+        QueuedThreadPool threadPool = new QueuedThreadPool(ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
+        threadPool.setName("http");
+        settings.jetty.threadPool = threadPool;
+        settings.jetty.addConnector((server, http) -> createConnector(server, http, config));
+        settings.jetty.modifyServer(server -> server.setErrorHandler(new ProtocolErrorHandler()));
+        settings.routes.exception(Exception.class, Responses::writeFailure);
+        settings.routes.exception(HttpResponseException.class, Responses::writeFailure);
+    }
+
+    private static ServerConnector createConnector(Server server, HttpConfiguration http, CoordinatorConfig config) {
+        SslContextFactory.Server tls = null;
+        if (config.tls().isPresent()) {
+            tls = new SslContextFactory.Server();
+            tls.setSslContext(config.tls().get().createSslContext());
+            // Clients verify the host name. Jetty's own SNI check would refuse those that connect by IP address.
+            http.addCustomizer(new SecureRequestCustomizer(false));
+        }
+        ServerConnector connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+        connector.setHost(config.listenHost());
+        connector.setPort(config.getSelf().httpAddress().port());
+        connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+        return connector;
+    }
+}
