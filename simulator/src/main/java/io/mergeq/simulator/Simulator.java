@@ -17,6 +17,7 @@ import io.mergeq.core.SessionId;
 import io.mergeq.core.Submission;
 import io.mergeq.core.Transition;
 import io.mergeq.planner.Planner;
+import io.mergeq.protocol.loop.VirtualEventLoop;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
@@ -45,8 +46,8 @@ public final class Simulator {
     private final Workload workload;
     private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
     private final QueueView queue = machine.getView();
-    private final Scheduler scheduler = new Scheduler();
-    private final VirtualWorker worker = new VirtualWorker(scheduler, this::computeBuild, this::applyCommand);
+    private final VirtualEventLoop loop = new VirtualEventLoop();
+    private final VirtualWorker worker = new VirtualWorker(loop, this::computeBuild, this::applyCommand);
     private final Map<ChangeId, SimulationSpec> simulations = new HashMap<>();
     private final MetricsCollector metrics;
     private final Planner planner;
@@ -86,8 +87,8 @@ public final class Simulator {
         while (submittedCount < workload.changes().size()
                 || !queue.getPendingChanges().isEmpty()
                 || !queue.getLedger().getChargedBuilds().isEmpty()) {
-            long nowMs = scheduler.getNowMs();
-            long nextMs = Math.min(scheduler.getNextTaskAtMs(), Math.max(nowMs + 1, planner.getNextRoundAtMs()));
+            long nowMs = loop.getNowMs();
+            long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, planner.getNextRoundAtMs()));
             if (queue.getPendingChanges().isEmpty()) {
                 lastProgressAtMs = nextMs;
             } else if (nextMs == Long.MAX_VALUE) {
@@ -98,7 +99,7 @@ public final class Simulator {
             if (nextMs > nowMs) {
                 instantRoundCount = 0;
             }
-            scheduler.advanceClock(nextMs);
+            loop.advanceTime(nextMs - nowMs);
             runPlanningRounds();
         }
         return metrics.computeMetrics();
@@ -111,7 +112,7 @@ public final class Simulator {
                 throw createStallException("the planner ran " + MAX_ROUNDS_PER_INSTANT + " rounds in one instant");
             }
             stateChanged = false;
-            for (Command command : planner.planRound(scheduler.getNowMs())) {
+            for (Command command : planner.planRound(loop.getNowMs())) {
                 stateChanged |= !applyCommand(command).events().isEmpty();
             }
         }
@@ -120,7 +121,7 @@ public final class Simulator {
     private void scheduleNextSubmission() {
         if (submittedCount < workload.changes().size()) {
             WorkloadChange change = workload.changes().get(submittedCount);
-            scheduler.scheduleTask(Math.round(change.submitS() * 1000), () -> submitChange(change));
+            scheduleTaskAt(change.submitS(), () -> submitChange(change));
         }
     }
 
@@ -135,9 +136,13 @@ public final class Simulator {
             throw new IllegalArgumentException("change " + spec.id() + " is invalid: " + rejection.message());
         }
         if (change.cancelS() != null) {
-            scheduler.scheduleTask(Math.round(change.cancelS() * 1000), () -> cancelIfPending(spec.id()));
+            scheduleTaskAt(change.cancelS(), () -> cancelIfPending(spec.id()));
         }
         scheduleNextSubmission();
+    }
+
+    private void scheduleTaskAt(double timeS, Runnable task) {
+        loop.scheduleTask(Math.round(timeS * 1000) - loop.getNowMs(), task);
     }
 
     private void cancelIfPending(ChangeId id) {
@@ -147,7 +152,7 @@ public final class Simulator {
     }
 
     private Transition applyCommand(Command command) {
-        Transition transition = machine.applyCommand(scheduler.getNowMs(), command);
+        Transition transition = machine.applyCommand(loop.getNowMs(), command);
         double timeS = transition.timeMs() / 1000.0;
         for (QueueEvent event : transition.events()) {
             if (event instanceof QueueEvent.BuildFunded funded) {
@@ -187,7 +192,7 @@ public final class Simulator {
         Collection<PendingChange> pending = queue.getPendingChanges();
         return new QueueStalledException("the queue stalled at %d s with %d pending changes (oldest: %s): %s"
                 .formatted(
-                        scheduler.getNowMs() / 1000,
+                        loop.getNowMs() / 1000,
                         pending.size(),
                         pending.stream()
                                 .findFirst()

@@ -5,6 +5,7 @@ import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.Command;
+import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.worker.simulated.SimulatedBuild;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,14 +17,14 @@ import java.util.function.Function;
 
 /** Runs the build model on the virtual clock, and reports each build once. */
 final class VirtualWorker {
-    private final Scheduler scheduler;
+    private final EventLoop loop;
     private final Function<BuildId, SimulatedBuild> computeBuild;
     private final Consumer<Command> applyCommand;
     private final Map<BuildId, SimulatedBuild> activeBuilds = new HashMap<>();
     private final Set<BuildId> cancellingBuilds = new HashSet<>();
 
-    VirtualWorker(Scheduler scheduler, Function<BuildId, SimulatedBuild> computeBuild, Consumer<Command> applyCommand) {
-        this.scheduler = scheduler;
+    VirtualWorker(EventLoop loop, Function<BuildId, SimulatedBuild> computeBuild, Consumer<Command> applyCommand) {
+        this.loop = loop;
         this.computeBuild = computeBuild;
         this.applyCommand = applyCommand;
     }
@@ -45,7 +46,7 @@ final class VirtualWorker {
     }
 
     private void scheduleReport(BuildSpec spec, long delayMs) {
-        scheduler.scheduleTask(scheduler.getNowMs() + delayMs, () -> reportBuild(spec));
+        loop.scheduleTask(delayMs, () -> reportBuild(spec));
     }
 
     private void reportBuild(BuildSpec spec) {

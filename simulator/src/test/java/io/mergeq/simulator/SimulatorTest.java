@@ -75,7 +75,9 @@ class SimulatorTest {
         assertThat(HistoryChecker.forSimulation(workload).checkLog(log).violation())
                 .isNull();
         assertThat(HistoryChecker.forCluster(0).checkLog(log).violation()).isNull();
-        assertThat(MetricsCollector.measureLog(workload, log)).isEqualTo(metrics);
+        MetricsCollector collector = new MetricsCollector(workload);
+        log.forEach(collector::recordEntry);
+        assertThat(collector.computeMetrics()).isEqualTo(metrics);
         assertThat(metrics.landed()).isGreaterThan(metrics.changes() / 2);
     }
 

@@ -5,22 +5,21 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.replay.ReplayPrinter;
 import io.mergeq.cli.replay.ReplayResult;
+import io.mergeq.simulator.check.Promise;
 import io.mergeq.simulator.check.Violation;
 import java.util.List;
+import java.util.Objects;
 
 /** A replay together with the verification of its cluster's records, in the form that {@code --json} prints. */
 public record VerifiedReplay(@JsonUnwrapped ReplayResult replay, Verification verification) {
     /** Prints both results and returns the exit status. A violation is thrown as a {@link CommandException}. */
     public static int reportResult(ReplayResult replay, Verification recordChecks, OutputOptions output) {
         Violation violation = replay.check().violation();
-        Verification verification = recordChecks.withChecks(List.of(
-                violation == null
-                        ? new CheckResult(
-                                "builds",
-                                "workload",
-                                CheckResult.Status.HOLDS,
-                                "Build results match the ground truth, and no defect reaches the mainline")
-                        : new CheckResult("builds", "workload", CheckResult.Status.VIOLATED, violation.toString())));
+        Verification verification = recordChecks.withChecks(List.of(CheckResult.of(
+                Promise.BUILD_MODEL.id(),
+                "workload",
+                violation == null,
+                Objects.toString(violation, Promise.BUILD_MODEL.description()))));
         if (output.isJson()) {
             output.printJson(new VerifiedReplay(replay, verification));
         } else {

@@ -29,6 +29,11 @@ public final class VirtualEventLoop implements EventLoop {
         return () -> tasks.remove(scheduled);
     }
 
+    /** Returns the time at which the earliest task is due, or {@link Long#MAX_VALUE} if there is none. */
+    public long getNextTaskAtMs() {
+        return tasks.isEmpty() ? Long.MAX_VALUE : tasks.element().dueAtMs();
+    }
+
     /** Advances the clock by {@code durationMs}, running every task when it is due. */
     public void advanceTime(long durationMs) {
         long endMs = nowMs + durationMs;

@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 
@@ -33,11 +33,11 @@ final class BudgetCheck implements PromiseCheck {
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        require(state.chargedBuilds.size() < budget, "build %s exceeds the budget of %d", build, budget);
+        requireTrue(state.chargedBuilds.size() < budget, "build %s exceeds the budget of %d", build, budget);
     }
 
     private void setBudget(int newBudget) {
-        require(!isFixed || newBudget == budget, "budget %d differs from the workload's %d", newBudget, budget);
+        requireTrue(!isFixed || newBudget == budget, "budget %d differs from the workload's %d", newBudget, budget);
         budget = newBudget;
     }
 }

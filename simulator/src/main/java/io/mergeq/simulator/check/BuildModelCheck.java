@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
@@ -22,13 +22,13 @@ final class BuildModelCheck implements PromiseCheck {
 
     @Override
     public Promise getPromise() {
-        return new Promise("builds", "Build results match the ground truth, and no defect reaches the mainline");
+        return Promise.BUILD_MODEL;
     }
 
     @Override
     public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
         if (result == BuildResult.LOST) {
-            require(conditions.isCluster(), "build %s is lost in a simulation without faults", build);
+            requireTrue(conditions.isCluster(), "build %s is lost in a simulation without faults", build);
             return;
         }
         SimulatedBuild expected = Objects.requireNonNull(build.expected);
@@ -38,12 +38,12 @@ final class BuildModelCheck implements PromiseCheck {
             double delayS = conditions.isCluster() ? 0 : expected.cancelDelay().toNanos() / 1e9;
             expectedEndS = Math.min(expectedEndS, Objects.requireNonNull(build.cancelRequestedAtS) + delayS);
         } else {
-            require(
+            requireTrue(
                     conditions.isCluster() || build.cancelRequestedAtS == null,
                     "the cancelled build %s has a result",
                     build);
             BuildReport report = expected.report();
-            require(
+            requireTrue(
                     result == report.result() && failedTargets.equals(report.failedTargets()),
                     "build %s is %s %s, expected %s %s",
                     build,
@@ -52,7 +52,7 @@ final class BuildModelCheck implements PromiseCheck {
                     report.result(),
                     report.failedTargets());
         }
-        require(
+        requireTrue(
                 !conditions.isEarly(state.nowS, expectedEndS) && !conditions.isLate(state.nowS, expectedEndS),
                 "the slot of build %s is not released when the build stops at %.3f s",
                 build,
@@ -61,7 +61,7 @@ final class BuildModelCheck implements PromiseCheck {
 
     @Override
     public void onChangeLanded(LoggedChange change, String buildId) {
-        require(
+        requireTrue(
                 truth.getChange(change.id).simulation().defects().stream()
                         .noneMatch(defect -> defect.isActiveIn(state::isLanded)),
                 "a defect of change %s reaches the mainline",

@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildResult;
@@ -23,7 +23,7 @@ final class FailureCheck implements PromiseCheck {
             return;
         }
         if (GIT_REASONS.contains(reason)) {
-            require(
+            requireTrue(
                     change.fundedBuildCount == 0 || change.pendingDependencies.isEmpty(),
                     "change %s fails with %s before its dependencies are final",
                     change,
@@ -31,7 +31,7 @@ final class FailureCheck implements PromiseCheck {
             return;
         }
         if (reason.equals("builds_lost")) {
-            require(
+            requireTrue(
                     getBuilds(change, BuildResult.LOST)
                                     .filter(LoggedBuild::matchesOutcomes)
                                     .count()
@@ -39,12 +39,12 @@ final class FailureCheck implements PromiseCheck {
                     "change %s fails without repeatedly lost builds",
                     change);
         } else {
-            require(
+            requireTrue(
                     getBuilds(change, BuildResult.FAILED).anyMatch(FailureCheck::isMatchingFailure),
                     "change %s fails without a failed build whose assumptions hold",
                     change);
         }
-        require(
+        requireTrue(
                 getBuilds(change, BuildResult.PASSED)
                         .noneMatch(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes()),
                 "change %s fails despite a passed build whose assumptions hold",

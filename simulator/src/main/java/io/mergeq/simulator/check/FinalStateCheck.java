@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.FinalState;
@@ -22,13 +22,14 @@ final class FinalStateCheck implements PromiseCheck {
     @Override
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted accepted) {
-            require(!state.changes.containsKey(accepted.change()), "change %s is accepted twice", accepted.change());
+            requireTrue(
+                    !state.changes.containsKey(accepted.change()), "change %s is accepted twice", accepted.change());
             requireAccepted(accepted.parent());
             return;
         }
         requireAccepted(event.findChangeId());
         if (event instanceof LogEvent.ChangeReleased released) {
-            require(state.heldChangeIds.contains(released.change()), "change %s is not held", released.change());
+            requireTrue(state.heldChangeIds.contains(released.change()), "change %s is not held", released.change());
         }
         if (event instanceof LogEvent.BuildFunded funded) {
             funded.assumesLanded().forEach(this::requireAccepted);
@@ -38,13 +39,13 @@ final class FinalStateCheck implements PromiseCheck {
 
     @Override
     public void onChangeResolved(LoggedChange change, FinalState finalState) {
-        require(change.isPending(), "change %s is already final", change);
+        requireTrue(change.isPending(), "change %s is already final", change);
     }
 
     @Override
     public void onLogEnd() {
-        require(state.heldChangeIds.isEmpty(), "the changes %s are still held", state.heldChangeIds);
-        require(
+        requireTrue(state.heldChangeIds.isEmpty(), "the changes %s are still held", state.heldChangeIds);
+        requireTrue(
                 state.pendingChanges.isEmpty(),
                 "%d changes are not final, including %s",
                 state.pendingChanges.size(),
@@ -52,6 +53,6 @@ final class FinalStateCheck implements PromiseCheck {
     }
 
     private void requireAccepted(@Nullable String changeId) {
-        require(changeId == null || state.isKnownChange(changeId), "change %s was never accepted", changeId);
+        requireTrue(changeId == null || state.isKnownChange(changeId), "change %s was never accepted", changeId);
     }
 }

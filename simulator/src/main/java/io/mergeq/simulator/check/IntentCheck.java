@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import java.util.LinkedHashSet;
@@ -19,16 +19,16 @@ final class IntentCheck {
 
     void onEvent(LogEvent event) {
         if (event instanceof LogEvent.MainlineUpdated updated) {
-            require(openMembers.isEmpty(), "the mainline is updated while %s are landing", openMembers);
+            requireTrue(openMembers.isEmpty(), "the mainline is updated while %s are landing", openMembers);
             hasRepository = true;
             changesFoundOnMainline = Set.copyOf(updated.landedChanges());
         } else if (event instanceof LogEvent.LandingBegun begun) {
-            require(openMembers.isEmpty(), "intent %s begins while %s are landing", begun.intent(), openMembers);
+            requireTrue(openMembers.isEmpty(), "intent %s begins while %s are landing", begun.intent(), openMembers);
             openMembers.addAll(begun.changes());
         } else if (event instanceof LogEvent.LandingAbandoned) {
             openMembers.clear();
         } else if (event instanceof LogEvent.ChangeLanded landed) {
-            require(
+            requireTrue(
                     !hasRepository
                             || isFoundOnMainline(landed.change())
                             || openMembers.stream().limit(1).anyMatch(landed.change()::equals),
@@ -38,7 +38,7 @@ final class IntentCheck {
         } else if (event instanceof LogEvent.ChangeFailed
                 || event instanceof LogEvent.ChangeCancelled
                 || event instanceof LogEvent.ChangeHeld) {
-            require(
+            requireTrue(
                     !openMembers.contains(event.findChangeId()),
                     "change %s leaves an open intent",
                     event.findChangeId());

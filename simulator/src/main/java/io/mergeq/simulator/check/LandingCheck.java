@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.BuildKind;
@@ -25,7 +25,7 @@ final class LandingCheck implements PromiseCheck {
         intents.onEvent(event);
         if (event instanceof LogEvent.ChangeLanded landed && landed.mainlineIndex() != null) {
             // A replay's log omits the changes of other clients, so indexes may have gaps.
-            require(
+            requireTrue(
                     landed.mainlineIndex() >= nextMainlineIndex,
                     "mainline_index %d does not increase",
                     landed.mainlineIndex());
@@ -36,11 +36,11 @@ final class LandingCheck implements PromiseCheck {
     @Override
     public void onBuildFunded(LoggedBuild build) {
         Set<LoggedChange> dependencies = build.head.pendingDependencies;
-        require(
+        requireTrue(
                 Collections.disjoint(build.included, build.excluded),
                 "build %s assumes both outcomes of a dependency",
                 build);
-        require(
+        requireTrue(
                 build.included.size() + build.excluded.size() == dependencies.size()
                         && dependencies.containsAll(build.included)
                         && dependencies.containsAll(build.excluded),
@@ -54,7 +54,7 @@ final class LandingCheck implements PromiseCheck {
                     parent = parent.parent) {
                 ancestors.add(parent);
             }
-            require(build.included.equals(ancestors), "probe %s must include exactly its pending ancestors", build);
+            requireTrue(build.included.equals(ancestors), "probe %s must include exactly its pending ancestors", build);
         }
     }
 
@@ -66,9 +66,9 @@ final class LandingCheck implements PromiseCheck {
         Optional<LoggedBuild> pass = change.finishedBuilds.stream()
                 .filter(build -> build.id.equals(buildId) && build.result == BuildResult.PASSED)
                 .findAny();
-        require(pass.isPresent(), "%s is not a passed build of change %s", buildId, change);
-        require(pass.orElseThrow().kind != BuildKind.PROBE, "change %s lands from probe %s", change, buildId);
-        require(pass.orElseThrow().matchesOutcomes(), "the assumptions of build %s do not hold", buildId);
-        require(change.parent == null || change.parent.isLanded(), "change %s lands without its parent", change);
+        requireTrue(pass.isPresent(), "%s is not a passed build of change %s", buildId, change);
+        requireTrue(pass.orElseThrow().kind != BuildKind.PROBE, "change %s lands from probe %s", change, buildId);
+        requireTrue(pass.orElseThrow().matchesOutcomes(), "the assumptions of build %s do not hold", buildId);
+        requireTrue(change.parent == null || change.parent.isLanded(), "change %s lands without its parent", change);
     }
 }

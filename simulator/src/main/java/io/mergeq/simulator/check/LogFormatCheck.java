@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import java.util.Set;
@@ -28,18 +28,18 @@ final class LogFormatCheck implements PromiseCheck {
 
     @Override
     public void onEvent(LogEvent event) {
-        require(state.nowS >= latestS - toleranceS, "time_s decreases from %.3f", latestS);
+        requireTrue(state.nowS >= latestS - toleranceS, "time_s decreases from %.3f", latestS);
         latestS = Math.max(latestS, state.nowS);
         if (event instanceof LogEvent.ChangeAccepted accepted) {
-            require(!requiresTargets || accepted.targets() != null, "targets is required without a workload");
+            requireTrue(!requiresTargets || accepted.targets() != null, "targets is required without a workload");
         } else if (event instanceof LogEvent.BuildFunded funded) {
-            require(KINDS.contains(funded.kind()), "unknown kind %s", funded.kind());
-            require(
+            requireTrue(KINDS.contains(funded.kind()), "unknown kind %s", funded.kind());
+            requireTrue(
                     !funded.kind().equals("probe") || funded.assumesNotLanded().isEmpty(),
                     "assumes_not_landed of probe %s is not empty",
                     funded.build());
         } else if (event instanceof LogEvent.BuildFinished finished) {
-            require(RESULTS.contains(finished.result()), "unknown result %s", finished.result());
+            requireTrue(RESULTS.contains(finished.result()), "unknown result %s", finished.result());
         }
     }
 }

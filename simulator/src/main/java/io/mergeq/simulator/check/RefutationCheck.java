@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.BuildKind;
@@ -39,7 +39,7 @@ final class RefutationCheck implements PromiseCheck {
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        require(build.head.isPending(), "build %s is funded for the final change %s", build, build.head);
+        requireTrue(build.head.isPending(), "build %s is funded for the final change %s", build, build.head);
     }
 
     @Override
@@ -71,6 +71,6 @@ final class RefutationCheck implements PromiseCheck {
     }
 
     private void requireAllCancelled() {
-        require(refutedBuilds.isEmpty(), "the refuted builds %s were not cancelled", refutedBuilds);
+        requireTrue(refutedBuilds.isEmpty(), "the refuted builds %s were not cancelled", refutedBuilds);
     }
 }

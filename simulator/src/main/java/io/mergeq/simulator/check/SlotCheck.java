@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.BuildResult;
@@ -25,7 +25,7 @@ final class SlotCheck implements PromiseCheck {
     @Override
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.BuildFunded funded) {
-            require(usedBuildIds.add(funded.build()), "build id %s is reused", funded.build());
+            requireTrue(usedBuildIds.add(funded.build()), "build id %s is reused", funded.build());
         } else if (event instanceof LogEvent.BuildCancelRequested request) {
             requireCharged(request.build());
         } else if (event instanceof LogEvent.BuildFinished finished) {
@@ -36,13 +36,14 @@ final class SlotCheck implements PromiseCheck {
     @Override
     public void onBuildFunded(LoggedBuild build) {
         for (LoggedBuild other : build.head.runningBuilds) {
-            require(other.kind != build.kind || !haveSamePath(build, other), "build %s duplicates %s", build, other);
+            requireTrue(
+                    other.kind != build.kind || !haveSamePath(build, other), "build %s duplicates %s", build, other);
         }
     }
 
     @Override
     public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
-        require(
+        requireTrue(
                 result != BuildResult.CANCELLED || build.cancelRequestedAtS != null,
                 "build %s is cancelled without a request",
                 build);
@@ -50,7 +51,7 @@ final class SlotCheck implements PromiseCheck {
 
     @Override
     public void onLogEnd() {
-        require(
+        requireTrue(
                 state.chargedBuilds.isEmpty(),
                 "%d slots were never released, including those of %s",
                 state.chargedBuilds.size(),
@@ -58,7 +59,7 @@ final class SlotCheck implements PromiseCheck {
     }
 
     private void requireCharged(String buildId) {
-        require(state.chargedBuilds.containsKey(buildId), "build %s holds no slot", buildId);
+        requireTrue(state.chargedBuilds.containsKey(buildId), "build %s holds no slot", buildId);
     }
 
     private static boolean haveSamePath(LoggedBuild first, LoggedBuild second) {

@@ -13,7 +13,7 @@ final class ViolationException extends RuntimeException {
 
     /** Throws unless {@code condition} holds. The message is formatted only then. */
     @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency of this module.
-    static void require(boolean condition, String format, @Nullable Object... arguments) {
+    static void requireTrue(boolean condition, String format, @Nullable Object... arguments) {
         if (!condition) {
             throw new ViolationException(String.format(Locale.ROOT, format, arguments));
         }

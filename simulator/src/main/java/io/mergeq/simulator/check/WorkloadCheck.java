@@ -1,6 +1,6 @@
 package io.mergeq.simulator.check;
 
-import static io.mergeq.simulator.check.ViolationException.require;
+import static io.mergeq.simulator.check.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.FinalState;
@@ -28,13 +28,13 @@ final class WorkloadCheck implements PromiseCheck {
     public void onEvent(LogEvent event) {
         if (event instanceof LogEvent.ChangeAccepted accepted) {
             int index = acceptedCount++;
-            require(
+            requireTrue(
                     index < truth.getChanges().size()
                             && truth.getChanges().get(index).id().equals(accepted.change()),
                     "change %s is not the next change of the workload",
                     accepted.change());
             double submitS = truth.getChanges().get(index).submitS();
-            require(
+            requireTrue(
                     !conditions.isEarly(state.nowS, submitS) && !conditions.isLate(state.nowS, submitS),
                     "change %s is not accepted at its submit_s %.3f",
                     accepted.change(),
@@ -45,16 +45,16 @@ final class WorkloadCheck implements PromiseCheck {
     @Override
     public void onChangeResolved(LoggedChange change, FinalState finalState) {
         double cancelS = Objects.requireNonNullElse(truth.getChange(change.id).cancelS(), Double.POSITIVE_INFINITY);
-        require(
+        requireTrue(
                 finalState != FinalState.CANCELLED || !conditions.isEarly(state.nowS, cancelS),
                 "change %s is cancelled before its author's request",
                 change);
-        require(!conditions.isLate(state.nowS, cancelS), "change %s is pending after its cancel_s", change);
+        requireTrue(!conditions.isLate(state.nowS, cancelS), "change %s is pending after its cancel_s", change);
     }
 
     @Override
     public void onLogEnd() {
         int missingCount = truth.getChanges().size() - acceptedCount;
-        require(missingCount == 0, "%d changes of the workload were never accepted", missingCount);
+        requireTrue(missingCount == 0, "%d changes of the workload were never accepted", missingCount);
     }
 }

@@ -28,13 +28,6 @@ public final class MetricsCollector {
         this.workload = workload;
     }
 
-    /** Returns the metrics of a log that uses the ids and the time of {@code workload}. */
-    public static Metrics measureLog(Workload workload, Iterable<LogEntry> entries) {
-        MetricsCollector collector = new MetricsCollector(workload);
-        entries.forEach(collector::recordEntry);
-        return collector.computeMetrics();
-    }
-
     public void recordEntry(LogEntry entry) {
         LogEvent event = entry.event();
         if (event instanceof LogEvent.BuildFunded) {

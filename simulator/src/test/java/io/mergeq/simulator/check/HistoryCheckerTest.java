@@ -22,16 +22,16 @@ class HistoryCheckerTest {
             P1 | never accepted | accept a; speculative 1 a +x
             P1 | not final | accept a
             P1 | already final | accept a; speculative 1 a; passed 1; land a 1; land a 1
-            P1 | already final | accept a; withdraw a; fail a
+            P1 | already final | accept a; cancel_change a; fail a
             P2 | not a passed build | accept a; speculative 1 a; land a 1
             P2 | not a passed build | accept a; speculative 1 a; failed 1; land a 1
             P2 | not a passed build | accept a; accept b; speculative 1 b +a; passed 1; land a 1
             P2 | lands from probe | accept a; probe 1 a; passed 1; land a 1
             P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; land b 1
             P2 | do not hold | accept a; accept b; speculative 1 b -a; passed 1; land b 1
-            P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; withdraw a; land b 1
+            P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; cancel_change a; land b 1
             P2 | do not hold | accept a; accept b; speculative 1 a; speculative 2 b -a; passed 2; passed 1; land a 1; land b 2
-            P2 | without its parent | accept a; withdraw a; stack b a; speculative 1 b; passed 1; land b 1
+            P2 | without its parent | accept a; cancel_change a; stack b a; speculative 1 b; passed 1; land b 1
             P2 | differ from | accept a; accept b; speculative 1 b
             P2 | differ from | accept a *; accept b; speculative 1 b
             P2 | differ from | accept a; accept b *; speculative 1 b
@@ -41,24 +41,24 @@ class HistoryCheckerTest {
             P2 | mainline_index | accept a; speculative 1 a; passed 1; land a 1 0; accept b; speculative 2 b; passed 2; land b 2 0
             P3 | budget of 2 | accept a; speculative 1 a; hedge 2 a; probe 3 a
             P3 | budget of 1 | budget 1; accept a; speculative 1 a; cancel 1; speculative 2 a
-            P5 | not cancelled | accept a; accept b; speculative 1 b +a; withdraw a; speculative 2 b
+            P5 | not cancelled | accept a; accept b; speculative 1 b +a; cancel_change a; speculative 2 b
             P5 | not cancelled | accept a; accept b; speculative 1 a; speculative 2 b -a; passed 1; land a 1; at 1; cancel 2
-            P5 | not cancelled | accept a; speculative 1 a; withdraw a; passed 1
-            P5 | final change | accept a; withdraw a; speculative 1 a
+            P5 | not cancelled | accept a; speculative 1 a; cancel_change a; passed 1
+            P5 | final change | accept a; cancel_change a; speculative 1 a
             P6 | duplicates 1 | accept a; speculative 1 a; speculative 2 a
-            P6 | duplicates 1 | accept a; accept b; speculative 1 b -a; withdraw a; speculative 2 b
+            P6 | duplicates 1 | accept a; accept b; speculative 1 b -a; cancel_change a; speculative 2 b
             P6 | is reused | accept a; speculative 1 a; lost 1; speculative 1 a
             P6 | holds no slot | accept a; speculative 1 a; lost 1; passed 1
             P6 | holds no slot | cancel 1
             P6 | without a request | accept a; speculative 1 a; cancelled 1
-            P6 | never released | accept a; speculative 1 a; withdraw a; cancel 1
+            P6 | never released | accept a; speculative 1 a; cancel_change a; cancel 1
             failures | without a failed build | accept a; fail a
-            failures | without a failed build | accept a; accept b; speculative 1 b +a; failed 1 t; withdraw a; fail b
+            failures | without a failed build | accept a; accept b; speculative 1 b +a; failed 1 t; cancel_change a; fail b
             failures | without a failed build | accept a; accept b; probe 1 b; failed 1 t; fail b
             failures | without a failed build | accept a u; accept b t u; speculative 1 b +a; failed 1; fail b
             failures | despite a passed build | accept a; speculative 1 a; hedge 2 a; failed 1; passed 2; fail a
             failures | repeatedly lost | accept a; speculative 1 a; lost 1; fail a builds_lost
-            log | time_s decreases | at 5; accept a; at 4; withdraw a
+            log | time_s decreases | at 5; accept a; at 4; cancel_change a
             log | unknown result | accept a; speculative 1 a; skipped 1
             """)
     void rejectsInvalidLog(String promiseId, String message, String script) {
@@ -71,7 +71,7 @@ class HistoryCheckerTest {
             workload | submit_s | accept a; accept b
             workload | submit_s | at 5; accept a
             workload | never accepted | accept a; speculative 1 a; at 100; passed 1; land a 1
-            workload | is cancelled before | accept a; withdraw a
+            workload | is cancelled before | accept a; cancel_change a
             P3 | differs from | budget 3
             builds | expected PASSED | accept a; speculative 1 a; at 100; failed 1 t
             builds | expected FAILED [t] | accept a; at 10; accept b; probe 1 b; at 110; passed 1
@@ -91,9 +91,9 @@ class HistoryCheckerTest {
             strings = {
                 "accept a; speculative 1 a; cancel 1; speculative 2 a; cancelled 1; passed 2; land a 2",
                 "accept a; speculative 1 a; hedge 2 a; budget 1; passed 2; land a 2; cancel 1; cancelled 1",
-                "accept a u; accept b t u; speculative 1 b +a; failed 1 t; fail b; withdraw a",
-                "accept a; accept b; speculative 1 a; probe 2 b; passed 1; land a 1; at 9; passed 2; withdraw b",
-                "accept a; withdraw a; stack b a; fail b"
+                "accept a u; accept b t u; speculative 1 b +a; failed 1 t; fail b; cancel_change a",
+                "accept a; accept b; speculative 1 a; probe 2 b; passed 1; land a 1; at 9; passed 2; cancel_change b",
+                "accept a; cancel_change a; stack b a; fail b"
             })
     void acceptsValidLog(String script) {
         CheckReport report = HistoryChecker.forCluster(0).checkLog(LogScript.parseLog(script));

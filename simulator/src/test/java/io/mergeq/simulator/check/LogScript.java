@@ -38,7 +38,7 @@ final class LogScript {
             case "fail" ->
                 new LogEvent.ChangeFailed(
                         id, arguments.isEmpty() ? "build_failed" : arguments.get(0), null, null, null, null);
-            case "withdraw" -> new LogEvent.ChangeCancelled(id, null);
+            case "cancel_change" -> new LogEvent.ChangeCancelled(id, null);
             case "budget" -> new LogEvent.BudgetChanged(Integer.parseInt(id), null);
             case "cancel" -> new LogEvent.BuildCancelRequested(id, null, null);
             case "speculative", "hedge", "probe" ->
