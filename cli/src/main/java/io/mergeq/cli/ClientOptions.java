@@ -1,5 +1,6 @@
 package io.mergeq.cli;
 
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.config.ClientConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,10 @@ public final class ClientOptions {
 
     public ClientConfig loadConfig() {
         return ClientConfig.load(Objects.requireNonNullElseGet(configFile, ClientOptions::getDefaultConfigFile));
+    }
+
+    public QueueClient createClient() {
+        return new QueueClient(loadConfig());
     }
 
     /** Returns the directory of the local cluster: {@code .mergeq} in the checkout, or else in the user's home directory. */

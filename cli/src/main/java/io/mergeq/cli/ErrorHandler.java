@@ -1,7 +1,6 @@
 package io.mergeq.cli;
 
 import io.mergeq.api.ApiException;
-import io.mergeq.cli.client.TerminalText;
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.storage.StorageException;
 import java.io.IOException;

@@ -28,7 +28,7 @@ public final class ProgressReporter implements AutoCloseable {
     }
 
     /** Shows {@code text}, unless the previous update or the start was too recent. */
-    public synchronized void update(String text) {
+    public synchronized void showProgress(String text) {
         long nowNanos = nanoClock.getAsLong();
         if (nowNanos - lastUpdateNanos >= (isTerminal ? TERMINAL_INTERVAL : LOG_INTERVAL).toNanos()) {
             lastUpdateNanos = nowNanos;

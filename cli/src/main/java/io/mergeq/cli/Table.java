@@ -1,6 +1,5 @@
 package io.mergeq.cli;
 
-import io.mergeq.cli.client.TerminalText;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

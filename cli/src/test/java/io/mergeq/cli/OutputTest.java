@@ -49,7 +49,7 @@ class OutputTest {
         try (ProgressReporter progress = new ProgressReporter(new PrintStream(output), false, nowNanos::get)) {
             for (int second = 0; second < 12; second++) {
                 nowNanos.set(TimeUnit.SECONDS.toNanos(second));
-                progress.update(second + " s");
+                progress.showProgress(second + " s");
             }
         }
 

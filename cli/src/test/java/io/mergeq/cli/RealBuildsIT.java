@@ -6,9 +6,6 @@ import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.ClusterDirectory;
-import io.mergeq.cli.cluster.LocalCluster;
-import io.mergeq.cli.cluster.LocalNode;
-import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.BuildConfig;
@@ -127,12 +124,7 @@ class RealBuildsIT {
                                 RepositoryConfig.of(remote.getUrl()),
                                 new BuildConfig(remote.getUrl(), command, CommandProcess.TIMEOUT)),
                 2);
-        for (LocalNode node : LocalCluster.load(cluster).listNodes(NodeRole.COORDINATOR)) {
-            node.coordinator()
-                    .orElseThrow()
-                    .withTimings(timings)
-                    .save(NodeRole.COORDINATOR.getConfigFile(node.directory()));
-        }
+        cluster.writeTimings(timings);
         return ProcessCluster.start(cluster.root());
     }
 }

@@ -21,8 +21,8 @@ abstract class AbstractControlCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        QueueSummary queue = applyControl(new QueueClient(clientOptions.loadConfig()));
-        new ResponsePrinter(output, Clock.systemUTC()).printQueue(queue);
+        QueueSummary queue = applyControl(clientOptions.createClient());
+        new QueuePrinter(output, Clock.systemUTC()).printQueue(queue);
         return ExitStatus.SUCCESS;
     }
 }

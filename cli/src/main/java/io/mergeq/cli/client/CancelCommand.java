@@ -1,7 +1,6 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ChangeDetail;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
@@ -25,8 +24,8 @@ public final class CancelCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ChangeDetail change = new QueueClient(clientOptions.loadConfig()).cancelChange(id);
-        new ResponsePrinter(output, Clock.systemUTC()).printVerdict(change);
+        ChangeDetail change = clientOptions.createClient().cancelChange(id);
+        new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
         return ExitStatus.SUCCESS;
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.TerminalText;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
 import java.time.Duration;

@@ -2,14 +2,13 @@ package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ControlPage;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import java.io.PrintWriter;
-import java.time.Clock;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,9 +36,8 @@ public final class ControlsCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         OptionChecks.checkRange("--limit", limit, 1, ApiLimits.MAX_CHANGE_PAGE_SIZE);
-        ControlPage page =
-                new QueueClient(clientOptions.loadConfig()).getControls().listControls(cursor, limit);
-        new ResponsePrinter(output, Clock.systemUTC()).printResponse(page, writer -> printTable(page, writer));
+        ControlPage page = clientOptions.createClient().getControls().listControls(cursor, limit);
+        output.printResponse(page, writer -> printTable(page, writer));
         return ExitStatus.SUCCESS;
     }
 

@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.cli.TerminalText;
 import java.time.Instant;
 import java.util.List;
 import java.util.StringJoiner;

@@ -7,7 +7,9 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.TerminalText;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -42,7 +44,7 @@ public final class EventsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        QueueClient client = clientOptions.createClient();
         long lastCursor = client.getQueueSummary().eventCursor();
         long cursor = firstCursor == null ? Math.max(0, lastCursor - DEFAULT_EVENT_COUNT) : firstCursor;
         OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);

@@ -2,11 +2,11 @@ package io.mergeq.cli.client;
 
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.VerdictDetail;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
+import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
@@ -32,9 +32,9 @@ public final class ExplainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ChangeExplanation explanation = new QueueClient(clientOptions.loadConfig()).explainChange(id, Duration.ZERO);
-        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
-        printer.printResponse(explanation, writer -> {
+        ChangeExplanation explanation = clientOptions.createClient().explainChange(id, Duration.ZERO);
+        ChangePrinter printer = new ChangePrinter(output, Clock.systemUTC());
+        output.printResponse(explanation, writer -> {
             Table fields = printer.createChangeTable(explanation.change());
             addRows(fields, explanation);
             fields.print(writer);

@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.cli.TerminalText;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the predictions of an explanation. */

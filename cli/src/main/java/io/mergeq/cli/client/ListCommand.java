@@ -8,6 +8,7 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
 import java.time.Clock;
 import java.util.LinkedHashMap;
@@ -52,7 +53,7 @@ public final class ListCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         OptionChecks.checkRange("--limit", limit, 1, Integer.MAX_VALUE);
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        QueueClient client = clientOptions.createClient();
         ChangeFilter filter = new ChangeFilter(state, author, target);
         // A change that becomes final between two pages is in both. Its later row replaces the earlier one.
         Map<String, ChangeSummary> changesById = new LinkedHashMap<>();
@@ -63,7 +64,7 @@ public final class ListCommand implements Callable<Integer> {
             page.changes().forEach(change -> changesById.put(change.id(), change));
             nextCursor = page.nextCursor();
         } while (nextCursor != null && changesById.size() < limit);
-        new ResponsePrinter(output, Clock.systemUTC())
+        new ChangePrinter(output, Clock.systemUTC())
                 .printChanges(new ChangePage(List.copyOf(changesById.values()), nextCursor));
         return ExitStatus.SUCCESS;
     }

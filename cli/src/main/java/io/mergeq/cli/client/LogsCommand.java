@@ -11,8 +11,8 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.TerminalText;
 import io.mergeq.core.BuildResult;
-import java.time.Clock;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -48,9 +48,12 @@ public final class LogsCommand implements Callable<Integer> {
         } else if (id == null) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "a change ID or --build is required");
         }
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        QueueClient client = clientOptions.createClient();
         String selected = id == null ? Objects.requireNonNull(build) : selectBuild(client.getChange(id));
-        new ResponsePrinter(output, Clock.systemUTC()).printLog(client.getBuildLog(selected));
+        BuildLog log = client.getBuildLog(selected);
+        output.printResponse(
+                log,
+                writer -> writer.append(TerminalText.sanitizeLog(log.text())).flush());
         return ExitStatus.SUCCESS;
     }
 

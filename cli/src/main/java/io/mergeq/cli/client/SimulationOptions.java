@@ -3,6 +3,7 @@ package io.mergeq.cli.client;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.cli.OptionChecks;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,16 +1,14 @@
 package io.mergeq.cli.client;
 
-import static io.mergeq.cli.client.TerminalText.formatDuration;
+import static io.mergeq.cli.TerminalText.formatDuration;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.QueueStatistics;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import java.io.PrintWriter;
-import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -30,9 +28,8 @@ public final class StatisticsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueStatistics statistics = new QueueClient(clientOptions.loadConfig()).getStatistics();
-        new ResponsePrinter(output, Clock.systemUTC())
-                .printResponse(statistics, writer -> printTables(statistics, writer));
+        QueueStatistics statistics = clientOptions.createClient().getStatistics();
+        output.printResponse(statistics, writer -> printTables(statistics, writer));
         return ExitStatus.SUCCESS;
     }
 

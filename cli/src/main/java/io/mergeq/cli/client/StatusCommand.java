@@ -30,14 +30,14 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
-        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
+        QueueClient client = clientOptions.createClient();
+        ChangePrinter printer = new ChangePrinter(output, Clock.systemUTC());
         if (id != null) {
             printer.printChange(client.getChange(id));
             return ExitStatus.SUCCESS;
         }
         QueueSummary queue = client.getQueueSummary();
-        printer.printQueue(queue);
+        new QueuePrinter(output, Clock.systemUTC()).printQueue(queue);
         if (!output.isJson() && queue.pendingCount() > 0) {
             output.getWriter().println();
             printer.printChanges(

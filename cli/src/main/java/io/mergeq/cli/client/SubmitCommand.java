@@ -90,17 +90,16 @@ public final class SubmitCommand implements Callable<Integer> {
         SubmitOptionChecks.checkOptions(spec.commandLine().getParseResult());
         String changeId = Objects.requireNonNullElseGet(id, SubmitCommand::generateId);
         Function<QueueClient, SubmitResponse> submission = createSubmission(changeId);
-        QueueClient client = new QueueClient(clientOptions.loadConfig());
+        QueueClient client = clientOptions.createClient();
         SubmitResponse response = submitChange(client, submission, changeId);
-        ResponsePrinter printer = new ResponsePrinter(output, Clock.systemUTC());
         if (!waitsForVerdict) {
-            printer.printAcceptance(response);
+            output.printResponse(response, writer -> writer.println(response.id()));
             return ExitStatus.SUCCESS;
         }
         PrintWriter errors = output.getErrorWriter();
         errors.println(response.id() + " accepted");
         ChangeDetail change = new ChangeFollower(client, errors::println).awaitVerdict(response.id());
-        printer.printVerdict(change);
+        new ChangePrinter(output, Clock.systemUTC()).printVerdict(change);
         return change.state() == ChangeState.LANDED ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
     }
 

@@ -10,7 +10,6 @@ import io.mergeq.config.ClientConfig;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Clock;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ public final class WebCommand implements Callable<Integer> {
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no response from " + config.urls()));
         String url = coordinator + "/#token=" + URLEncoder.encode(config.token().value(), StandardCharsets.UTF_8)
                 + (id == null ? "" : "&change=" + URLEncoder.encode(id, StandardCharsets.UTF_8));
-        new ResponsePrinter(output, Clock.systemUTC()).printResponse(Map.of("url", url), writer -> writer.println(url));
+        output.printResponse(Map.of("url", url), writer -> writer.println(url));
         return ExitStatus.SUCCESS;
     }
 

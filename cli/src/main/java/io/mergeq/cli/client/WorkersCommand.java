@@ -1,12 +1,10 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ClusterStatus;
-import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
-import java.time.Clock;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,8 +23,8 @@ public final class WorkersCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterStatus cluster = new QueueClient(clientOptions.loadConfig()).getClusterStatus();
-        new ResponsePrinter(output, Clock.systemUTC()).printResponse(cluster, createTable(cluster)::print);
+        ClusterStatus cluster = clientOptions.createClient().getClusterStatus();
+        output.printResponse(cluster, createTable(cluster)::print);
         return ExitStatus.SUCCESS;
     }
 

@@ -47,11 +47,9 @@ final class AddUserCommand implements Callable<Integer> {
         Path file = ClusterDirectory.writeClientConfig(
                 new ClientConfig(template.urls(), token, template.tls()),
                 directory.root().resolve("users").resolve(name));
-        if (output.isJson()) {
-            output.printJson(new Result(name, role.toString(), file.toString()));
-        } else {
-            output.getWriter().printf("Added %s %s, with the client configuration %s%n", role, name, file);
-        }
+        output.printResult(
+                new Result(name, role.toString(), file.toString()),
+                writer -> writer.printf("Added %s %s, with the client configuration %s%n", role, name, file));
         return ExitStatus.SUCCESS;
     }
 }

@@ -42,14 +42,11 @@ public final class BackupCommand implements Callable<Integer> {
                 backup.createdAtMs(),
                 backup.pendingChangeCount(),
                 backup.finalChangeCount());
-        if (output.isJson()) {
-            output.printJson(result);
-        } else {
-            output.getWriter()
-                    .printf(
-                            "Saved %d pending and %d final changes to %s (%d bytes)%n",
-                            result.pendingChangeCount(), result.finalChangeCount(), file, result.sizeBytes());
-        }
+        output.printResult(
+                result,
+                writer -> writer.printf(
+                        "Saved %d pending and %d final changes to %s (%d bytes)%n",
+                        result.pendingChangeCount(), result.finalChangeCount(), file, result.sizeBytes()));
         return ExitStatus.SUCCESS;
     }
 

@@ -4,7 +4,9 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.Timings;
 import io.mergeq.config.WorkerConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -88,6 +90,14 @@ public record ClusterDirectory(Path root) {
         worker.withTls(copyTls(worker.tls(), workerDirectory))
                 .saveWithoutName(NodeRole.WORKER.getConfigFile(workerDirectory));
         writeClientConfig(definition.createClientConfig(), root);
+    }
+
+    /** Replaces the timings in the configuration file of every coordinator. */
+    public void writeTimings(Timings timings) throws IOException {
+        for (Path nodeDirectory : listNodeDirectories(NodeRole.COORDINATOR)) {
+            Path file = NodeRole.COORDINATOR.getConfigFile(nodeDirectory);
+            CoordinatorConfig.load(file).withTimings(timings).save(file);
+        }
     }
 
     Path getWorkerTemplateDirectory() {

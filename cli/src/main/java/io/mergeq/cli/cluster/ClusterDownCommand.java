@@ -22,8 +22,8 @@ final class ClusterDownCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
             LocalCluster cluster = LocalCluster.load(directory);
-            cluster.stop();
-            cluster.inspect().print(output);
+            cluster.stopAllNodes();
+            cluster.inspectNodes().printReport(output);
         }
         return ExitStatus.SUCCESS;
     }

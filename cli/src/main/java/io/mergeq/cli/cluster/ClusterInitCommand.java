@@ -9,6 +9,7 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Peer;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,18 +76,15 @@ final class ClusterInitCommand implements Callable<Integer> {
                     directory.root().resolve(peer.id())));
         }
         nodes.add(NodeFiles.create("each worker", NodeRole.WORKER, directory.getWorkerTemplateDirectory()));
-        printResult(new Result(nodes, directory.getClientConfigFile().toString()));
+        Result result = new Result(nodes, directory.getClientConfigFile().toString());
+        output.printResult(result, writer -> printInstructions(result, writer));
         return ExitStatus.SUCCESS;
     }
 
-    private void printResult(Result result) {
-        if (output.isJson()) {
-            output.printJson(result);
-            return;
-        }
+    private static void printInstructions(Result result, PrintWriter writer) {
         Table table = new Table("COPY", "TO", "AND RUN IN THE COPY");
         result.nodes().forEach(node -> table.addRow(node.directory(), node.host(), node.command()));
-        table.print(output.getWriter());
-        output.getWriter().printf("%nThe administrator's client configuration is %s%n", result.clientConfig());
+        table.print(writer);
+        writer.printf("%nThe administrator's client configuration is %s%n", result.clientConfig());
     }
 }

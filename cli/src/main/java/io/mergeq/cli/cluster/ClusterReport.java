@@ -12,15 +12,11 @@ public record ClusterReport(List<NodeReport> nodes) {
                 .toList();
     }
 
-    void print(OutputOptions output) {
-        if (output.isJson()) {
-            output.printJson(this);
-            return;
-        }
+    void printReport(OutputOptions output) {
         Table table = new Table("NAME", "STATE", "PID", "URL");
         for (NodeReport node : nodes) {
             table.addRow(node.name(), node.state() + (node.leader() ? ", leader" : ""), node.pid(), node.url());
         }
-        table.print(output.getWriter());
+        output.printResult(this, table::print);
     }
 }

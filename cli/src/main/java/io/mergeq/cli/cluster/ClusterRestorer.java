@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +72,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
     }
 
     private void requireStoppedNodes() throws IOException {
-        LocalCluster cluster = LocalCluster.load(directory);
-        List<String> runningNames = Stream.of(NodeRole.values())
-                .flatMap(role -> cluster.listNodes(role).stream())
+        List<String> runningNames = LocalCluster.load(directory).listAllNodes().stream()
                 .filter(LocalNode::isRunning)
                 .map(LocalNode::name)
                 .toList();

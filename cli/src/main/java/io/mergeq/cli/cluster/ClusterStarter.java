@@ -59,7 +59,7 @@ final class ClusterStarter {
         }
         report = inspector.inspectCluster();
         int readyCount = nodes.size() - report.listUnreadyNodes().size();
-        progress.update("Starting: " + readyCount + " of " + nodes.size() + " nodes ready");
+        progress.showProgress("Starting: " + readyCount + " of " + nodes.size() + " nodes ready");
         return readyCount == nodes.size() && report.nodes().stream().anyMatch(NodeReport::leader);
     }
 

@@ -18,7 +18,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        LocalCluster.load(directoryOption.requireCluster()).inspect().print(output);
+        LocalCluster.load(directoryOption.requireCluster()).inspectNodes().printReport(output);
         return ExitStatus.SUCCESS;
     }
 }

@@ -3,14 +3,10 @@ package io.mergeq.cli.cluster;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.LoopbackPorts;
-import io.mergeq.config.RepositoryConfig;
-import io.mergeq.config.WorkerConfig;
-import io.mergeq.planner.Policy;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Collections;
@@ -59,8 +55,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                 createCluster(directory);
             }
             LocalCluster cluster = LocalCluster.load(directoryOption.requireCluster());
-            rejectContradictingFlags(cluster);
-            cluster.start(NodeLifetime.DETACHED).print(output);
+            new StoredSettingsCheck(cluster, directory.root())
+                    .rejectContradictingFlags(options, coordinatorCount, workerCount);
+            cluster.startNodes(NodeLifetime.DETACHED).printReport(output);
         }
         if (!output.isJson() && !directoryOption.isDefault()) {
             output.getWriter()
@@ -99,55 +96,5 @@ final class ClusterUpCommand implements Callable<Integer> {
         }
         directory.writeLocalCluster(
                 definition, workerCount.orElse(hasRepository ? DEFAULT_REPOSITORY_WORKER_COUNT : DEFAULT_WORKER_COUNT));
-    }
-
-    private void rejectContradictingFlags(LocalCluster cluster) {
-        CoordinatorConfig stored =
-                cluster.listNodes(NodeRole.COORDINATOR).get(0).coordinator().orElseThrow();
-        requireStoredValue("--coordinators", coordinatorCount, stored.peers().size());
-        requireStoredValue(
-                "--workers", workerCount, cluster.listNodes(NodeRole.WORKER).size());
-        requireStoredValue("--budget", options.budget, stored.budget());
-        requireStoredValue("--policy", options.policy, stored.policy().orElse(Policy.DEFAULT.toString()));
-        requireStoredValue(
-                "--base-port",
-                options.basePort,
-                stored.peers().get(0).httpAddress().port());
-        RepositoryOptions flags = options.repository;
-        Optional<RepositoryConfig> repository = stored.repository();
-        requireStoredSetting("--repository", flags.url, repository.map(RepositoryConfig::url));
-        requireStoredSetting(
-                "--target-command", flags.targetCommand, repository.flatMap(RepositoryConfig::targetCommand));
-        requireStoredSetting("--target-timeout", flags.targetTimeout, repository.map(RepositoryConfig::targetTimeout));
-        for (LocalNode worker : cluster.listNodes(NodeRole.WORKER)) {
-            Optional<BuildConfig> build = WorkerConfig.load(NodeRole.WORKER.getConfigFile(worker.directory()))
-                    .build();
-            requireStoredSetting("--build-command", flags.buildCommand, build.map(BuildConfig::command));
-            requireStoredSetting("--build-timeout", flags.buildTimeout, build.map(BuildConfig::timeout));
-        }
-    }
-
-    /** Like {@link #requireStoredValue}, for a value that may be absent or hold credentials. */
-    private <T> void requireStoredSetting(String flag, Optional<T> requested, Optional<T> stored) {
-        if (requested.isPresent() && !requested.equals(stored)) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    flag + " differs from the configuration of the cluster in "
-                            + directoryOption.getDirectory().root()
-                            + "; edit the files of its nodes, or use another --data-dir");
-        }
-    }
-
-    private <T> void requireStoredValue(String flag, Optional<T> requested, T stored) {
-        if (requested.isPresent() && !requested.get().equals(stored)) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    "%s is %s, but the cluster in %s has %s; omit the flag, or use another --data-dir"
-                            .formatted(
-                                    flag,
-                                    requested.get(),
-                                    directoryOption.getDirectory().root(),
-                                    stored));
-        }
     }
 }

@@ -33,18 +33,22 @@ public final class LocalCluster {
     }
 
     /** Starts the nodes that are down, and returns when all are ready. */
-    public ClusterReport start(NodeLifetime lifetime) {
+    public ClusterReport startNodes(NodeLifetime lifetime) {
         return new ClusterStarter(nodes, createInspector(), lifetime).startCluster();
     }
 
-    ClusterReport inspect() {
+    ClusterReport inspectNodes() {
         return createInspector().inspectCluster();
     }
 
     /** Stops every node. Workers go first, so that they can still close their sessions. */
-    public void stop() {
+    void stopAllNodes() {
         stopNodes(listNodes(NodeRole.WORKER));
         stopNodes(listNodes(NodeRole.COORDINATOR));
+    }
+
+    public List<LocalNode> listAllNodes() {
+        return nodes;
     }
 
     public List<LocalNode> listNodes(NodeRole role) {

@@ -1,5 +1,7 @@
 package io.mergeq.cli.cluster;
 
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -20,5 +22,14 @@ public final class Polling {
             LockSupport.parkNanos(INTERVAL.toNanos());
         }
         return true;
+    }
+
+    /** Ends the command with a negative result unless {@code condition} becomes true within {@code timeout}. */
+    public static void requireCondition(String description, BooleanSupplier condition, Duration timeout) {
+        if (!waitUntil(condition, timeout)) {
+            throw new CommandException(
+                    ExitStatus.NEGATIVE_RESULT,
+                    "timed out after " + timeout.toSeconds() + " s of waiting for " + description);
+        }
     }
 }

@@ -32,11 +32,7 @@ public final class RestoreCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
             ClusterRestorer.Report report = new ClusterRestorer(directory, Clock.systemUTC()).restoreBackup(file);
-            if (output.isJson()) {
-                output.printJson(report);
-            } else {
-                printReport(report, output.getWriter());
-            }
+            output.printResult(report, writer -> printReport(report, writer));
         }
         return ExitStatus.SUCCESS;
     }

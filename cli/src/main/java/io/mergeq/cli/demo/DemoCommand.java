@@ -84,7 +84,7 @@ public final class DemoCommand implements Callable<Integer> {
             ClusterDirectory directory = new ClusterDirectory(temporary.getPath());
             ClusterDefinition definition = ClusterDefinition.createOnFreePorts(COORDINATOR_COUNT, budget);
             directory.writeLocalCluster(definition, WORKER_COUNT);
-            LocalCluster.load(directory).start(NodeLifetime.OWNED);
+            LocalCluster.load(directory).startNodes(NodeLifetime.OWNED);
 
             messages.printf(
                     "Replaying %d minutes of peak load (%d changes, simulated builds) at %d times real speed.%n",
@@ -92,7 +92,7 @@ public final class DemoCommand implements Callable<Integer> {
             QueueClient client = new QueueClient(definition.createClientConfig(), Replay.RETRY_TIMEOUT);
             ReplayOptions options =
                     new ReplayOptions(speedup, null, directory.root().resolve("history.jsonl"));
-            ReplayResult replay = new Replay(client, workload, options, messages).run();
+            ReplayResult replay = new Replay(client, workload, options, messages).runWorkload();
             RunRecords records = RunRecords.readRecords(
                     RecordFiles.findFiles(List.of(directory.root())), EventSource.fromCluster(client));
             return VerifiedReplay.reportResult(

@@ -80,7 +80,7 @@ final class DeadWorkerCommand extends ScenarioCommand {
         List<Long> delaysMs = new ArrayList<>();
         int lateCount = 0;
         for (BuildEvents lost : log.getBuilds()) {
-            if (!isCancelledOnSuspicion(lost) || !lost.funding.kind().equals("speculative")) {
+            if (!FaultGoals.isCancelledOnSuspicion(lost) || !lost.funding.kind().equals("speculative")) {
                 continue;
             }
             long killedAtMs = records.faults().stream()
@@ -99,7 +99,7 @@ final class DeadWorkerCommand extends ScenarioCommand {
                 lateCount++;
             }
         }
-        return List.of(createGoalResult(
+        return List.of(FaultGoals.createGoalResult(
                 "dead-worker",
                 lateCount == 0 && !delaysMs.isEmpty(),
                 "%d paths ran elsewhere at most %d ms after the kill; %d unrefuted paths did not within %d ms"

@@ -71,13 +71,13 @@ final class FailoverCommand extends ScenarioCommand {
         outagesMs.forEach((fault, timesMs) -> {
             long medianMs = Math.round(Quantiles.median().compute(timesMs));
             long maxMs = Collections.max(timesMs);
-            results.add(createGoalResult(
+            results.add(FaultGoals.createGoalResult(
                     "leader-" + fault,
                     medianMs <= MEDIAN_GOAL_MS && maxMs <= MAX_GOAL_MS,
                     "a submission succeeded after a median of %d ms (goal %d) and at most %d ms (goal %d) in %d trials"
                             .formatted(medianMs, MEDIAN_GOAL_MS, maxMs, MAX_GOAL_MS, timesMs.size())));
         });
-        results.add(checkNoBuildLost(records));
+        results.add(FaultGoals.checkNoBuildLost(records));
         return results;
     }
 }

@@ -56,7 +56,7 @@ public final class FaultCluster implements Closeable {
             for (LocalNode node : started.listAllNodes()) {
                 started.network.routeNode(node, started.getCoordinatorConfig().peers());
             }
-            started.cluster.start(NodeLifetime.OWNED);
+            started.cluster.startNodes(NodeLifetime.OWNED);
             return started;
         } catch (IOException | RuntimeException e) {
             started.close();
@@ -81,9 +81,7 @@ public final class FaultCluster implements Closeable {
     }
 
     List<LocalNode> listAllNodes() {
-        return Stream.of(NodeRole.values())
-                .flatMap(role -> listNodes(role).stream())
-                .toList();
+        return cluster.listAllNodes();
     }
 
     /**
@@ -174,11 +172,7 @@ public final class FaultCluster implements Closeable {
     }
 
     static void waitUntil(String description, BooleanSupplier condition) {
-        if (!Polling.waitUntil(condition, RECOVERY_TIMEOUT)) {
-            throw new CommandException(
-                    ExitStatus.NEGATIVE_RESULT,
-                    "timed out after " + RECOVERY_TIMEOUT.toSeconds() + " s of waiting for " + description);
-        }
+        Polling.requireCondition(description, condition, RECOVERY_TIMEOUT);
     }
 
     private void killAllNodes() {

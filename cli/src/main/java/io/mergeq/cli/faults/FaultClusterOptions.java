@@ -1,11 +1,8 @@
 package io.mergeq.cli.faults;
 
 import io.mergeq.cli.Converters;
-import io.mergeq.cli.client.OptionChecks;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.cluster.ClusterDirectory;
-import io.mergeq.cli.cluster.LocalCluster;
-import io.mergeq.cli.cluster.LocalNode;
-import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.HostPort;
 import io.mergeq.config.LoopbackPorts;
@@ -41,7 +38,7 @@ final class FaultClusterOptions {
     Path createDirectory() throws IOException {
         return dataDirectory == null
                 ? Files.createTempDirectory("mergeq-faults-")
-                : LoadCommand.createEmptyDirectory(dataDirectory);
+                : RecordDirectory.createEmptyDirectory(dataDirectory);
     }
 
     void deleteIfTemporary(Path root) throws IOException {
@@ -64,12 +61,7 @@ final class FaultClusterOptions {
                         budget,
                         Optional.empty())),
                 WORKER_COUNT);
-        for (LocalNode node : LocalCluster.load(directory).listNodes(NodeRole.COORDINATOR)) {
-            node.coordinator()
-                    .orElseThrow()
-                    .withTimings(timings)
-                    .save(NodeRole.COORDINATOR.getConfigFile(node.directory()));
-        }
+        directory.writeTimings(timings);
         return FaultCluster.start(directory, firstPort + nodePortCount);
     }
 }

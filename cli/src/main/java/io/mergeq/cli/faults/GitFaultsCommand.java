@@ -2,8 +2,8 @@ package io.mergeq.cli.faults;
 
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.cli.client.OptionChecks;
 import io.mergeq.cli.cluster.LocalNode;
 import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.faults.git.BranchLoad;
@@ -12,8 +12,6 @@ import io.mergeq.cli.faults.git.PlantedRepository;
 import io.mergeq.cli.faults.git.ProcessTreeSampler;
 import io.mergeq.cli.replay.Replay;
 import io.mergeq.cli.verify.CheckResult;
-import io.mergeq.cli.verify.EventSource;
-import io.mergeq.cli.verify.RecordFiles;
 import io.mergeq.cli.verify.RunRecords;
 import io.mergeq.cli.verify.Verification;
 import io.mergeq.config.BuildConfig;
@@ -66,18 +64,13 @@ final class GitFaultsCommand implements Callable<Integer> {
         PlantedRepository repository = PlantedRepository.create(root.resolve("remote.git"), branchCount, seed);
         ProcessTreeSampler sampler = new ProcessTreeSampler();
         List<CheckResult> clusterChecks = runCluster(root, repository, sampler);
-        RunRecords records = RunRecords.readRecords(
-                RecordFiles.findFiles(List.of(root)), EventSource.fromFile(root.resolve(RecordedLoad.EVENT_LOG_NAME)));
+        RunRecords records = RecordDirectory.readRecords(root);
         Verification verification = Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS)
                 .withChecks(List.of(sampler.checkReleases(records.log())))
                 .withChecks(clusterChecks)
                 .withChecks(new MainlineCheck(repository, root.resolve("clone")).checkMainline())
-                .withChecks(List.of(RandomFaultsCommand.checkRecovery(records)));
-        if (output.isJson()) {
-            output.printJson(verification);
-        } else {
-            verification.printTable(output.getWriter());
-        }
+                .withChecks(List.of(FaultGoals.checkRecovery(records)));
+        output.printResult(verification, verification::printTable);
         verification.rejectStatus(CheckResult.Status.VIOLATED);
         clusterOptions.deleteIfTemporary(root);
         return ExitStatus.SUCCESS;
@@ -114,7 +107,7 @@ final class GitFaultsCommand implements Callable<Integer> {
                 hasBuilds.set(false);
             });
             tasks.awaitTasks();
-            EventSource.fromCluster(client).saveEntries(root.resolve(RecordedLoad.EVENT_LOG_NAME));
+            RecordDirectory.saveEventLog(client, root);
             return Stream.concat(sampler.checkProcesses(BUDGET).stream(), load.checkVerdicts().stream())
                     .toList();
         }

@@ -1,18 +1,13 @@
 package io.mergeq.cli.faults;
 
 import io.mergeq.cli.ClientOptions;
-import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
-import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.replay.ReplayPrinter;
-import io.mergeq.config.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,20 +43,9 @@ final class LoadCommand implements Callable<Integer> {
                 load.runLoad(
                         clientOptions.loadConfig(),
                         load.generateWorkload(Duration.ofSeconds(durationS)),
-                        createEmptyDirectory(outputDirectory),
+                        RecordDirectory.createEmptyDirectory(outputDirectory),
                         output.getErrorWriter(),
                         () -> {}),
                 output);
-    }
-
-    static Path createEmptyDirectory(Path directory) throws IOException {
-        PrivateFiles.createDirectories(directory);
-        try (Stream<Path> entries = Files.list(directory)) {
-            if (entries.findAny().isPresent()) {
-                throw new CommandException(
-                        ExitStatus.USAGE_ERROR, "the directory " + directory + " must be new or empty");
-            }
-        }
-        return directory;
     }
 }

@@ -36,6 +36,6 @@ final class QuorumLossCommand extends ScenarioCommand {
 
     @Override
     List<CheckResult> checkGoals(RunRecords records) {
-        return List.of(checkNoBuildLost(records));
+        return List.of(FaultGoals.checkNoBuildLost(records));
     }
 }

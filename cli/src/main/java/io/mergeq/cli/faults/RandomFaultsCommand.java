@@ -1,9 +1,8 @@
 package io.mergeq.cli.faults;
 
 import io.mergeq.cli.Converters;
-import io.mergeq.cli.client.OptionChecks;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.verify.CheckResult;
-import io.mergeq.cli.verify.FaultRecord;
 import io.mergeq.cli.verify.RunRecords;
 import io.mergeq.config.Timings;
 import java.io.IOException;
@@ -72,16 +71,6 @@ final class RandomFaultsCommand extends ScenarioCommand {
 
     @Override
     List<CheckResult> checkGoals(RunRecords records) {
-        return List.of(checkRecovery(records));
-    }
-
-    static CheckResult checkRecovery(RunRecords records) {
-        long kindCount =
-                records.faults().stream().map(FaultRecord::fault).distinct().count();
-        return createGoalResult(
-                "recovery",
-                kindCount > 0,
-                "every node recovered from %d faults of %d kinds"
-                        .formatted(records.faults().size(), kindCount));
+        return List.of(FaultGoals.checkRecovery(records));
     }
 }

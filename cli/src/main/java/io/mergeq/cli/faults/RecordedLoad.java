@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 
 /** Peak load on a cluster, with one {@link PinnedClient} per coordinator. Every client records its history. */
 final class RecordedLoad {
-    static final String EVENT_LOG_NAME = "events.jsonl.gz";
+
     /** The workload time in which some change must become final once the faults have ended. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofHours(1);
 
@@ -79,10 +79,9 @@ final class RecordedLoad {
         AtomicReference<ReplayResult> result = new AtomicReference<>();
         AtomicReference<String> latestChange = new AtomicReference<>("none");
         CountDownLatch replayEnded = new CountDownLatch(1);
-        Duration progressTimeout = Collections.max(List.of(MIN_PROGRESS_TIMEOUT, PROGRESS_TIMEOUT.dividedBy(speedup)));
         try (TaskGroup tasks = new TaskGroup()) {
             tasks.startTask(() -> {
-                result.set(new Replay(client, workload, options, warnings).run());
+                result.set(new Replay(client, workload, options, warnings).runWorkload());
                 replayEnded.countDown();
             });
             for (int index = 0; index < config.urls().size(); index++) {
@@ -93,35 +92,44 @@ final class RecordedLoad {
             }
             tasks.startTask(() -> {
                 faults.run();
-                long finalCount = countFinalChanges(client);
-                long backlogCount = Math.max(
-                        client.getQueueSummary().pendingCount(),
-                        workload.changes().size() - finalCount);
-                long deadlineNanos =
-                        System.nanoTime() + computeDrainTimeout(backlogCount).toNanos();
-                while (!replayEnded.await(
-                        Math.min(progressTimeout.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
-                    long previousCount = finalCount;
-                    finalCount = countFinalChanges(client);
-                    boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
-                    if (isOverdue || finalCount == previousCount) {
-                        EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
-                        throw new CommandException(
-                                ExitStatus.NEGATIVE_RESULT,
-                                isOverdue
-                                        ? "the queue did not drain " + backlogCount + " changes in "
-                                                + computeDrainTimeout(backlogCount)
-                                                        .toSeconds() + " s"
-                                        : "no change became final in " + progressTimeout.toSeconds() + " s");
-                    }
-                }
+                awaitDrain(client, workload, replayEnded, directory);
             });
             tasks.awaitTasks();
         }
         // After a timeout, the check of the saved log reports the changes and slots that remain.
-        Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), progressTimeout);
-        EventSource.fromCluster(client).saveEntries(directory.resolve(EVENT_LOG_NAME));
+        Polling.waitUntil(() -> EventSource.isIdle(client.getQueueSummary()), computeProgressTimeout());
+        RecordDirectory.saveEventLog(client, directory);
         return Objects.requireNonNull(result.get());
+    }
+
+    /** Waits for {@code replayEnded}. If the queue stalls or drains too slowly, saves the event log and throws. */
+    private void awaitDrain(QueueClient client, Workload workload, CountDownLatch replayEnded, Path directory)
+            throws IOException, InterruptedException {
+        long finalCount = countFinalChanges(client);
+        long backlogCount = Math.max(
+                client.getQueueSummary().pendingCount(), workload.changes().size() - finalCount);
+        Duration progressTimeout = computeProgressTimeout();
+        Duration drainTimeout = computeDrainTimeout(backlogCount);
+        long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
+        while (!replayEnded.await(
+                Math.min(progressTimeout.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+            long previousCount = finalCount;
+            finalCount = countFinalChanges(client);
+            boolean isOverdue = System.nanoTime() - deadlineNanos >= 0;
+            if (isOverdue || finalCount == previousCount) {
+                RecordDirectory.saveEventLog(client, directory);
+                throw new CommandException(
+                        ExitStatus.NEGATIVE_RESULT,
+                        isOverdue
+                                ? "the queue did not drain " + backlogCount + " changes in " + drainTimeout.toSeconds()
+                                        + " s"
+                                : "no change became final in " + progressTimeout.toSeconds() + " s");
+            }
+        }
+    }
+
+    private Duration computeProgressTimeout() {
+        return Collections.max(List.of(MIN_PROGRESS_TIMEOUT, PROGRESS_TIMEOUT.dividedBy(speedup)));
     }
 
     private Duration computeDrainTimeout(long backlogCount) {

@@ -3,9 +3,6 @@ package io.mergeq.cli.faults;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.replay.ReplayResult;
 import io.mergeq.cli.verify.CheckResult;
-import io.mergeq.cli.verify.EventIndex;
-import io.mergeq.cli.verify.EventSource;
-import io.mergeq.cli.verify.RecordFiles;
 import io.mergeq.cli.verify.RunRecords;
 import io.mergeq.cli.verify.Verification;
 import io.mergeq.cli.verify.VerifiedReplay;
@@ -74,31 +71,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
                     () -> injectFaults(cluster, injector));
             cluster.listAllNodes().forEach(FaultCluster::requireRunning);
         }
-        RunRecords records = RunRecords.readRecords(
-                RecordFiles.findFiles(List.of(root)), EventSource.fromFile(root.resolve(RecordedLoad.EVENT_LOG_NAME)));
+        RunRecords records = RecordDirectory.readRecords(root);
         Verification verification = Verification.checkRecords(records, Verification.DEFAULT_TOLERANCE_MS)
                 .withChecks(checkGoals(records));
         int exitStatus = VerifiedReplay.reportResult(replay, verification, output);
         clusterOptions.deleteIfTemporary(root);
         return exitStatus;
-    }
-
-    static CheckResult createGoalResult(String name, boolean isMet, String detail) {
-        return CheckResult.of(name, "faults", isMet, detail);
-    }
-
-    static boolean isCancelledOnSuspicion(EventIndex.BuildEvents build) {
-        return "session_suspected".equals(build.cancelReason);
-    }
-
-    static CheckResult checkNoBuildLost(RunRecords records) {
-        long lostCount = records.log().getBuilds().stream()
-                .filter(build -> "lost".equals(build.result) || isCancelledOnSuspicion(build))
-                .count();
-        return createGoalResult(
-                "continuity",
-                lostCount == 0,
-                "%d of %d builds were lost or cancelled with their session"
-                        .formatted(lostCount, records.log().getBuilds().size()));
     }
 }

@@ -31,7 +31,7 @@ public final class NodeRunner {
 
     /** A started node. {@code termination} fails on a fatal error; {@code stopAction} is idempotent. */
     record RunningNode(CompletableFuture<Void> termination, Runnable stopAction) {
-        synchronized void stop() {
+        synchronized void stopNode() {
             stopAction.run();
         }
     }
@@ -55,7 +55,7 @@ public final class NodeRunner {
                 LoggingConfigurator.redirectToFile(logFile);
             }
             RunningNode node = starter.startNode();
-            Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "node-shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(node::stopNode, "node-shutdown"));
             try {
                 CompletableFuture.anyOf(node.termination(), watchOwnerProcess()).join();
                 return ExitStatus.SUCCESS;
@@ -63,7 +63,7 @@ public final class NodeRunner {
                 LoggerFactory.getLogger(NodeRunner.class).error("Stopping after a fatal error", e.getCause());
                 throw new CommandException(ExitStatus.UNAVAILABLE, "stopped after a fatal error: " + e.getCause(), e);
             } finally {
-                node.stop();
+                node.stopNode();
             }
         }
     }

@@ -39,10 +39,9 @@ public final class HistoryRecorder implements Closeable {
      *
      * @return the result of {@code request}: the error of each change that was rejected by itself
      */
-    Map<String, ApiError> recordRequest(
-            ClientHistoryEntry.Operation operation, List<String> changes, Supplier<Map<String, ApiError>> request) {
-        changes.forEach(change -> writeLine(new ClientHistoryEntry(
-                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null, null, null)));
+    Map<String, ApiError> recordBatch(
+            Operation operation, List<String> changes, Supplier<Map<String, ApiError>> request) {
+        changes.forEach(change -> recordInvocation(operation, change));
         try {
             Map<String, ApiError> errors = request.get();
             changes.forEach(change -> recordResponse(operation, change, errors.get(change)));
@@ -55,8 +54,7 @@ public final class HistoryRecorder implements Closeable {
 
     /** Runs {@code request} between its two lines, and rethrows its failure. */
     public void recordRequest(Operation operation, @Nullable String change, Supplier<?> request) {
-        writeLine(new ClientHistoryEntry(
-                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null, null, null));
+        recordInvocation(operation, change);
         try {
             recordResponse(operation, change, request.get());
         } catch (ApiException e) {
@@ -74,6 +72,11 @@ public final class HistoryRecorder implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         writer.close();
+    }
+
+    private void recordInvocation(Operation operation, @Nullable String change) {
+        writeLine(new ClientHistoryEntry(
+                ClientHistoryEntry.Type.REQUEST, clock.millis(), operation, change, null, null, null, null));
     }
 
     private void recordResponse(Operation operation, @Nullable String change, @Nullable Object response) {

@@ -48,7 +48,7 @@ public final class Replay {
     }
 
     /** Runs the workload under a new id prefix, so that one cluster can run it any number of times. */
-    public ReplayResult run() throws IOException, InterruptedException {
+    public ReplayResult runWorkload() throws IOException, InterruptedException {
         String idPrefix = UUID.randomUUID().toString().substring(0, RUN_ID_LENGTH) + "-";
         RequestSchedule schedule = new RequestSchedule(workload, idPrefix, options.speedup());
         QueueSummary queue = client.getQueueSummary();
@@ -105,7 +105,7 @@ public final class Replay {
                 EventPage page = client.getEvents(cursor, EVENT_PAGE_SIZE, POLL_WAIT);
                 page.events().forEach(entry -> log.addEntry(entry, history::recordVerdict));
                 cursor = page.nextCursor();
-                progress.update(log.describeProgress());
+                progress.showProgress(log.describeProgress());
                 if (page.events().size() < EVENT_PAGE_SIZE) {
                     Thread.sleep(POLL_INTERVAL_MS);
                 }

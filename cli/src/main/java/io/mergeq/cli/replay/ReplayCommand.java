@@ -4,13 +4,12 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.cli.client.OptionChecks;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,21 +67,13 @@ public final class ReplayCommand implements Callable<Integer> {
                         workload,
                         new ReplayOptions(speedup, eventsFile, historyFile),
                         output.getErrorWriter())
-                .run();
+                .runWorkload();
         return ReplayPrinter.reportResult(result, output);
     }
 
     private static void checkDistinctFiles(String name, @Nullable Path file, String otherName, @Nullable Path otherFile)
             throws IOException {
-        if (file == null || otherFile == null) {
-            return;
-        }
-        boolean isSameFile = (Files.exists(file) && Files.exists(otherFile))
-                ? Files.isSameFile(file, otherFile)
-                : file.toAbsolutePath()
-                        .normalize()
-                        .equals(otherFile.toAbsolutePath().normalize());
-        if (isSameFile) {
+        if (file != null && otherFile != null && OptionChecks.isSameFile(file, otherFile)) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, name + " and " + otherName + " must be different files, got " + file);
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplayOptions(
         double speedup, @Nullable Path eventsFile, @Nullable Path historyFile) {
-    private static final double MIN_TOLERANCE_S = 30;
+    public static final double MIN_TOLERANCE_S = 30;
     private static final double CLOCK_ERROR_S = 0.25;
 
     /** Returns the clock error that the history checker allows, in workload seconds. */

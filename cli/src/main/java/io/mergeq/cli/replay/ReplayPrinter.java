@@ -16,11 +16,7 @@ public final class ReplayPrinter {
 
     /** Prints {@code result} and returns the exit status. A violation is thrown as a {@link CommandException}. */
     public static int reportResult(ReplayResult result, OutputOptions output) {
-        if (output.isJson()) {
-            output.printJson(result);
-        } else {
-            printText(result, output.getWriter());
-        }
+        output.printResult(result, writer -> printText(result, writer));
         if (result.check().violation() != null) {
             throw new CommandException(
                     ExitStatus.NEGATIVE_RESULT, result.check().violation().toString());

@@ -120,7 +120,7 @@ public final class RequestSchedule {
                 .toList();
         Map<String, ApiError> errors;
         try {
-            errors = history.recordRequest(
+            errors = history.recordBatch(
                     ClientHistoryEntry.Operation.SUBMIT,
                     ids,
                     () -> client.submitChanges(requests).results().stream()
@@ -139,7 +139,7 @@ public final class RequestSchedule {
 
     private static void cancelChange(QueueClient client, HistoryRecorder history, String id) {
         try {
-            history.recordRequest(ClientHistoryEntry.Operation.CANCEL, List.of(id), () -> {
+            history.recordBatch(ClientHistoryEntry.Operation.CANCEL, List.of(id), () -> {
                 client.cancelChange(id);
                 return Map.of();
             });

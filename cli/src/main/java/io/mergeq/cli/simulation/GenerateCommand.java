@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -29,11 +28,8 @@ final class GenerateCommand implements Callable<Integer> {
             description = "A description file (*.yaml) or a profile: ${COMPLETION-CANDIDATES}. Default: peak.")
     private String loadName = Profile.PEAK.toString();
 
-    @Option(names = "--seed", paramLabel = "INTEGER", description = "The random seed. Default: 1.")
-    private long seed = 1;
-
     @Mixin
-    private WorkloadOutput output = new WorkloadOutput();
+    private WorkloadOptions options = new WorkloadOptions();
 
     private @Nullable CommandSpec spec;
 
@@ -47,8 +43,8 @@ final class GenerateCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CommandSpec command = Objects.requireNonNull(spec);
         LoadDescription load = WorkloadArguments.getDescription(loadName).withValues(LoadFlags.parseValues(command));
-        Workload workload = WorkloadArguments.generateWorkload(load, seed);
-        output.writeWorkload(workload, command.commandLine().getOut());
+        Workload workload = WorkloadArguments.generateWorkload(load, options.seed);
+        options.writeWorkload(workload, command.commandLine().getOut());
         return ExitStatus.SUCCESS;
     }
 }

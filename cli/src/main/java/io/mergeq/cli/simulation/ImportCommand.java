@@ -73,11 +73,8 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--name", paramLabel = "NAME", description = "The workload's name. Default: the directory's.")
     private @Nullable String name;
 
-    @Option(names = "--seed", paramLabel = "INTEGER", description = "The random seed. Default: 1.")
-    private long seed = 1;
-
     @Mixin
-    private WorkloadOutput output = new WorkloadOutput();
+    private WorkloadOptions options = new WorkloadOptions();
 
     private @Nullable CommandSpec spec;
 
@@ -96,8 +93,8 @@ final class ImportCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(name, String.valueOf(directory.getFileName())),
                         WorkloadArguments.getDescription(loadName).values())
                 .withValues(LoadFlags.parseValues(command));
-        int requiredCount =
-                WorkloadArguments.reportInvalidLoad(load, () -> WorkloadImporter.getRequiredCommitCount(load, seed));
+        int requiredCount = WorkloadArguments.reportInvalidLoad(
+                load, () -> WorkloadImporter.getRequiredCommitCount(load, options.seed));
         List<ImportedCommit> commits =
                 new CommitReader(directory, this::isExcludedPath).readCommits(revision, requiredCount);
         if (commits.isEmpty()) {
@@ -107,8 +104,8 @@ final class ImportCommand implements Callable<Integer> {
                             ? "no change arrives in the workload; raise --hours or --changes-per-hour"
                             : "no commit of " + revision + " changes a path that is not excluded");
         }
-        Workload workload = WorkloadImporter.importCommits(commits, granularity, load, seed);
-        output.writeWorkload(workload, command.commandLine().getOut());
+        Workload workload = WorkloadImporter.importCommits(commits, granularity, load, options.seed);
+        options.writeWorkload(workload, command.commandLine().getOut());
         printSummary(command.commandLine().getErr(), workload, commits, requiredCount);
         return ExitStatus.SUCCESS;
     }

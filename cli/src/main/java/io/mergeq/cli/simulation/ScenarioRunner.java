@@ -120,7 +120,7 @@ final class ScenarioRunner {
 
     private void reportProgress() {
         int percent = (int) (100 * completedWork.sum() / runCount);
-        progress.update("Simulating: " + percent + "% of changes final, " + finishedRunCount + " of " + runCount
+        progress.showProgress("Simulating: " + percent + "% of changes final, " + finishedRunCount + " of " + runCount
                 + " runs finished");
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.cli.simulation;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.ProgressReporter;
 import io.mergeq.planner.Policy;
@@ -162,7 +163,7 @@ public final class SimulateCommand implements Callable<Integer> {
         requireUsage(scenario.policy() != null, "--events: the oracle runs no queue, so it has no event log");
         Path input = Path.of(scenario.workloadName());
         requireUsage(
-                !(Files.exists(file) && Files.exists(input) && Files.isSameFile(file, input)),
+                Files.notExists(input) || !OptionChecks.isSameFile(file, input),
                 "--events would overwrite the input file " + input);
     }
 

@@ -30,13 +30,13 @@ public record Verification(long eventCount, List<CheckResult> checks) {
                     CheckResult.Status.UNCHECKED,
                     "the queue is not idle, so final states and slots are still outstanding"));
         }
-        WorkerCheck workers = new WorkerCheck(records, toleranceMs);
+        WorkerRuns runs = new WorkerRuns(records, toleranceMs);
         checks.add(runCheck("P1", "clients", new ClientCheck(records, toleranceMs)::checkResponses));
-        checks.add(runCheck("P2", "workers", workers::checkResults));
-        checks.add(runCheck("P3", "workers", workers::checkBudget));
+        checks.add(runCheck("P2", "workers", new WorkerResultCheck(records, runs)::checkResults));
+        checks.add(runCheck("P3", "workers", new WorkerBudgetCheck(runs)::checkBudget));
         checks.add(runCheck("P4", "faults", new QuorumCheck(records, toleranceMs)::checkQuorumLosses));
-        checks.add(runCheck("P5", "workers", workers::checkRefunds));
-        checks.add(runCheck("P6", "workers", workers::checkStarts));
+        checks.add(runCheck("P5", "workers", new WorkerRefundCheck(records, runs, toleranceMs)::checkRefunds));
+        checks.add(runCheck("P6", "workers", new WorkerStartCheck(records, runs)::checkStarts));
         checks.sort(Comparator.comparing(CheckResult::promise));
         return new Verification(records.logReport().eventCount(), checks);
     }

@@ -20,13 +20,11 @@ public record VerifiedReplay(@JsonUnwrapped ReplayResult replay, Verification ve
                 "workload",
                 violation == null,
                 Objects.toString(violation, Promise.BUILD_MODEL.description()))));
-        if (output.isJson()) {
-            output.printJson(new VerifiedReplay(replay, verification));
-        } else {
-            ReplayPrinter.printMetrics(replay, output.getWriter());
-            output.getWriter().println();
-            verification.printTable(output.getWriter());
-        }
+        output.printResult(new VerifiedReplay(replay, verification), writer -> {
+            ReplayPrinter.printMetrics(replay, writer);
+            writer.println();
+            verification.printTable(writer);
+        });
         verification.rejectStatus(CheckResult.Status.VIOLATED);
         return ExitStatus.SUCCESS;
     }

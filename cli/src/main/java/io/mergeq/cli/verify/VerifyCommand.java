@@ -7,6 +7,7 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.cluster.ClusterDirectory;
+import io.mergeq.cli.replay.ReplayOptions;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.simulator.check.HistoryChecker;
 import io.mergeq.simulator.workload.WorkloadFile;
@@ -30,7 +31,6 @@ import picocli.CommandLine.Parameters;
         description = "Check the records of clients, workers and coordinators against the promises.",
         sortOptions = false)
 public final class VerifyCommand implements Callable<Integer> {
-    private static final double MIN_WORKLOAD_TOLERANCE_S = 30;
 
     @Parameters(
             paramLabel = "PATH",
@@ -76,11 +76,7 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Verification verification = workloadFile == null ? verifyCluster() : verifyWorkloadLog(workloadFile);
-        if (output.isJson()) {
-            output.printJson(verification);
-        } else {
-            verification.printTable(output.getWriter());
-        }
+        output.printResult(verification, verification::printTable);
         verification.rejectStatus(CheckResult.Status.VIOLATED);
         if (strict) {
             verification.rejectStatus(CheckResult.Status.UNCHECKED);
@@ -94,7 +90,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     ExitStatus.USAGE_ERROR, "--workload requires one event log as PATH, got " + paths);
         }
         HistoryChecker checker = HistoryChecker.forReplay(
-                WorkloadFile.readWorkload(workload), Math.max(MIN_WORKLOAD_TOLERANCE_S, toleranceMs / 1000.0));
+                WorkloadFile.readWorkload(workload), Math.max(ReplayOptions.MIN_TOLERANCE_S, toleranceMs / 1000.0));
         EventSource.fromFile(paths.get(0)).readEntries(checker::checkEntry);
         return Verification.fromLogReport(checker.finishCheck());
     }

@@ -4,6 +4,7 @@ import static io.mergeq.cli.testing.InProcessCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.TerminalText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -49,10 +49,7 @@ class RecoveryIT {
         root = directory.resolve("cluster");
         ClusterDirectory clusterDirectory = new ClusterDirectory(root);
         clusterDirectory.writeLocalCluster(ClusterDefinition.createOnFreePorts(3, 4), 1);
-        for (Path nodeDirectory : clusterDirectory.listNodeDirectories(NodeRole.COORDINATOR)) {
-            Path file = NodeRole.COORDINATOR.getConfigFile(nodeDirectory);
-            CoordinatorConfig.load(file).withTimings(TIMINGS).save(file);
-        }
+        clusterDirectory.writeTimings(TIMINGS);
         cluster = ProcessCluster.start(root);
         client = cluster.createClient();
         assertChangeLands(client, "first");

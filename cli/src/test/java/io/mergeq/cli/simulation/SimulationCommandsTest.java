@@ -3,12 +3,10 @@ package io.mergeq.cli.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergeq.cli.ExitStatus;
-import io.mergeq.cli.Main;
+import io.mergeq.cli.testing.CommandResult;
+import io.mergeq.cli.testing.InProcessCommands;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationCommandsTest {
-    private record Result(int exitStatus, String output, String errors) {}
 
     @TempDir
     Path directory;
@@ -31,12 +28,10 @@ class SimulationCommandsTest {
                         .exitStatus())
                 .isZero();
 
-        JsonNode fromFile = new ObjectMapper()
-                .readTree(runCommand("simulate DIR/load.jsonl.gz --json --check --events DIR/events.jsonl")
-                        .output());
-        JsonNode fromDescription = new ObjectMapper()
-                .readTree(runCommand("simulate DIR/load.yaml --hours 0.05 --seeds 4 --json")
-                        .output());
+        JsonNode fromFile = runCommand("simulate DIR/load.jsonl.gz --json --check --events DIR/events.jsonl")
+                .parseJson();
+        JsonNode fromDescription = runCommand("simulate DIR/load.yaml --hours 0.05 --seeds 4 --json")
+                .parseJson();
 
         assertThat(fromFile.get("runs")).isEqualTo(fromDescription.get("runs"));
         assertThat(fromFile.get("budget").intValue()).isEqualTo(40);
@@ -48,11 +43,11 @@ class SimulationCommandsTest {
 
     @Test
     void printsOneRowPerWorkloadPolicyAndBudget() {
-        Result result =
+        CommandResult result =
                 runCommand("simulate peak sparse --hours 0.02 --seeds 1-2,5 --policy oracle,single-path --budget 5,50");
 
         assertThat(result.exitStatus()).isZero();
-        assertThat(result.output().lines())
+        assertThat(result.standardOutput().lines())
                 .filteredOn(line -> line.matches("(peak|sparse) +(oracle|single-path) +50? +3 .*"))
                 .hasSize(8);
     }
@@ -75,25 +70,18 @@ class SimulationCommandsTest {
     void rejectsInvalidInput(String commandLine, String expectedMessage) throws IOException {
         Files.writeString(
                 directory.resolve("input.jsonl"),
-                runCommand("workload generate --hours 0.01").output());
+                runCommand("workload generate --hours 0.01").standardOutput());
         Files.writeString(directory.resolve("invalid.yaml"), "format: mergeq-load/1\ndefect_rate: 5\n");
 
-        Result result = runCommand(commandLine);
+        CommandResult result = runCommand(commandLine);
 
-        assertThat(result.errors()).contains(expectedMessage);
+        assertThat(result.standardError()).contains(expectedMessage);
         assertThat(result.exitStatus()).isEqualTo(ExitStatus.USAGE_ERROR);
     }
 
-    private Result runCommand(String commandLine) {
-        String[] arguments = Arrays.stream(commandLine.split(" "))
+    private CommandResult runCommand(String commandLine) {
+        return InProcessCommands.runCommand(Arrays.stream(commandLine.split(" "))
                 .map(word -> word.replace("DIR", directory.toString()))
-                .toArray(String[]::new);
-        StringWriter output = new StringWriter();
-        StringWriter errors = new StringWriter();
-        int exitStatus = Main.createCommandLine(arguments)
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errors))
-                .execute(arguments);
-        return new Result(exitStatus, output.toString(), errors.toString());
+                .toArray());
     }
 }

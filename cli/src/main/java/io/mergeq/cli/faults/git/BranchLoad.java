@@ -7,8 +7,6 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.cli.CommandException;
-import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.cluster.Polling;
 import io.mergeq.cli.verify.CheckResult;
 import io.mergeq.cli.verify.EventSource;
@@ -17,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /** Submits planted branches, and checks what the cluster tells their authors. */
 public final class BranchLoad {
@@ -36,16 +33,18 @@ public final class BranchLoad {
     public void runLoad() {
         branches.forEach(branch -> client.submitBranch(new BranchSubmitRequest(branch.name(), branch.name())));
         for (PlantedBranch branch : branches) {
-            waitUntil(
+            Polling.requireCondition(
                     "a verdict on " + branch.name(),
                     () -> client.getChange(branch.name(), Duration.ofSeconds(1))
                             .state()
-                            .isFinal());
+                            .isFinal(),
+                    PROGRESS_TIMEOUT);
         }
     }
 
     public void awaitIdleQueue() {
-        waitUntil("the release of every slot", () -> EventSource.isIdle(client.getQueueSummary()));
+        Polling.requireCondition(
+                "the release of every slot", () -> EventSource.isIdle(client.getQueueSummary()), PROGRESS_TIMEOUT);
     }
 
     public List<CheckResult> checkVerdicts() {
@@ -84,14 +83,6 @@ public final class BranchLoad {
                     : Optional.of(build + " has a wrong log");
         } catch (ApiException e) {
             return Optional.ofNullable(e.getMessage());
-        }
-    }
-
-    private static void waitUntil(String description, BooleanSupplier condition) {
-        if (!Polling.waitUntil(condition, PROGRESS_TIMEOUT)) {
-            throw new CommandException(
-                    ExitStatus.NEGATIVE_RESULT,
-                    "timed out after " + PROGRESS_TIMEOUT.toSeconds() + " s of waiting for " + description);
         }
     }
 }

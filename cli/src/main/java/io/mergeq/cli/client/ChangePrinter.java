@@ -1,53 +1,44 @@
 package io.mergeq.cli.client;
 
 import static io.mergeq.api.ApiJson.formatEnum;
-import static io.mergeq.cli.client.TerminalText.formatDuration;
-import static io.mergeq.cli.client.TerminalText.formatList;
+import static io.mergeq.cli.TerminalText.formatDuration;
+import static io.mergeq.cli.TerminalText.formatList;
 
-import io.mergeq.api.ApiJson;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
-import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.HoldText;
-import io.mergeq.api.QueueSummary;
-import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
-import io.mergeq.core.LandingPause;
+import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Instant;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Prints API responses as text, or with {@code --json} in the form that the API gives them. */
-final class ResponsePrinter {
+/** Prints changes and their builds. */
+final class ChangePrinter {
     private static final int MAX_FIELD_VALUES = 10;
     private static final int MAX_CELL_VALUES = 3;
 
     private final OutputOptions output;
     private final long nowMs;
 
-    ResponsePrinter(OutputOptions output, Clock clock) {
+    ChangePrinter(OutputOptions output, Clock clock) {
         this.output = output;
         this.nowMs = clock.millis();
     }
 
-    void printAcceptance(SubmitResponse response) {
-        printResponse(response, writer -> writer.println(response.id()));
-    }
-
     void printVerdict(ChangeDetail change) {
-        printResponse(
+        output.printResponse(
                 change, writer -> writer.println(TerminalText.sanitizeText(change.id() + " " + formatState(change))));
     }
 
     void printChange(ChangeDetail change) {
-        printResponse(change, writer -> {
+        output.printResponse(change, writer -> {
             createChangeTable(change).print(writer);
             printBuilds(change, writer);
         });
@@ -84,14 +75,8 @@ final class ResponsePrinter {
         }
     }
 
-    void printLog(BuildLog log) {
-        printResponse(
-                log,
-                writer -> writer.append(TerminalText.sanitizeLog(log.text())).flush());
-    }
-
     void printChanges(ChangePage page) {
-        printResponse(page, writer -> {
+        output.printResponse(page, writer -> {
             if (page.changes().isEmpty()) {
                 writer.println("No changes.");
                 return;
@@ -114,46 +99,6 @@ final class ResponsePrinter {
                 writer.println("More changes may follow: continue 'mergeq list' with --cursor " + page.nextCursor());
             }
         });
-    }
-
-    void printQueue(QueueSummary queue) {
-        printResponse(queue, writer -> {
-            Table fields = new Table(
-                            "Changes",
-                            queue.pendingCount() + " pending, " + queue.landedCount() + " landed, "
-                                    + queue.failedCount() + " failed, " + queue.cancelledCount() + " cancelled")
-                    .addRow(
-                            "Builds",
-                            queue.runningBuildCount() + " running, " + queue.cancellingBuildCount()
-                                    + " cancelling, budget " + formatBudget(queue))
-                    .addRow("Workers", queue.workerCount() + " with " + queue.workerSlotCount() + " slots");
-            LandingPause pause = queue.landingPause();
-            if (pause != null) {
-                fields.addRow(
-                        "Landing",
-                        "paused for " + formatInterval(pause.pausedAtMs(), null) + " by " + pause.actor() + ": "
-                                + pause.reason());
-            }
-            if (queue.mainline() != null) {
-                MainlineText.addRows(fields, queue.mainline());
-            }
-            fields.print(writer);
-        });
-    }
-
-    void printResponse(Object response, Consumer<PrintWriter> textPrinter) {
-        if (output.isJson()) {
-            output.getWriter().println(TerminalText.sanitizeJson(ApiJson.formatJson(response)));
-        } else {
-            textPrinter.accept(output.getWriter());
-        }
-    }
-
-    private static String formatBudget(QueueSummary queue) {
-        return queue.budget()
-                + (queue.effectiveBudget() > queue.budget()
-                        ? " requested, " + queue.effectiveBudget() + " effective until builds finish"
-                        : "");
     }
 
     private Table createBuildTable(ChangeDetail change) {

@@ -1,8 +1,9 @@
-package io.mergeq.cli.client;
+package io.mergeq.cli;
 
 import io.mergeq.api.simulation.FieldChecks;
-import io.mergeq.cli.CommandException;
-import io.mergeq.cli.ExitStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Checks of option values. */
 public final class OptionChecks {
@@ -15,5 +16,14 @@ public final class OptionChecks {
         } catch (IllegalArgumentException e) {
             throw new CommandException(ExitStatus.USAGE_ERROR, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Returns whether both paths name one file, which need not exist. */
+    public static boolean isSameFile(Path first, Path second) throws IOException {
+        return (Files.exists(first) && Files.exists(second))
+                ? Files.isSameFile(first, second)
+                : first.toAbsolutePath()
+                        .normalize()
+                        .equals(second.toAbsolutePath().normalize());
     }
 }

@@ -9,8 +9,11 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option that says where a command writes its workload. */
-final class WorkloadOutput {
+/** The seed and the output of a command that creates a workload. */
+final class WorkloadOptions {
+    @Option(names = "--seed", paramLabel = "INTEGER", description = "The random seed. Default: 1.")
+    long seed = 1;
+
     @Option(
             names = {"-o", "--output"},
             paramLabel = "FILE",

@@ -1,4 +1,4 @@
-package io.mergeq.cli.client;
+package io.mergeq.cli;
 
 import java.time.Duration;
 import java.util.HexFormat;
@@ -19,14 +19,14 @@ public final class TerminalText {
     }
 
     /** Removes color and cursor sequences, and control characters other than tabs and line ends. CR ends a line. */
-    static String sanitizeLog(String text) {
+    public static String sanitizeLog(String text) {
         return LOG_CONTROL_SEQUENCE
                 .matcher(text.replace("\r\n", "\n").replace('\r', '\n'))
                 .replaceAll("");
     }
 
     /** Escapes the control characters that JSON allows in strings (U+007F to U+009F). {@code json} is one line. */
-    static String sanitizeJson(String json) {
+    public static String sanitizeJson(String json) {
         return CONTROL_CHARACTER
                 .matcher(json)
                 .replaceAll(match ->
@@ -34,7 +34,7 @@ public final class TerminalText {
     }
 
     /** Formats a duration in its two largest units, such as {@code 12m5s}. A negative one is formatted as zero. */
-    static String formatDuration(long durationMs) {
+    public static String formatDuration(long durationMs) {
         Duration duration = Duration.ofMillis(Math.max(0, durationMs));
         if (duration.toDays() > 0) {
             return duration.toDays() + "d" + duration.toHoursPart() + "h";
@@ -45,7 +45,7 @@ public final class TerminalText {
     }
 
     /** Joins the first {@code maxCount} of {@code values}, and gives the number of the others. */
-    static String formatList(List<String> values, int maxCount) {
+    public static String formatList(List<String> values, int maxCount) {
         if (values.size() <= maxCount) {
             return values.isEmpty() ? "-" : String.join(", ", values);
         }

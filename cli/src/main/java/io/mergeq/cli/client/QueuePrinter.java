@@ -1,0 +1,83 @@
+package io.mergeq.cli.client;
+
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.QueueSummary;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
+import io.mergeq.cli.TerminalText;
+import io.mergeq.core.LandingPause;
+import io.mergeq.core.MainlineRewrite;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.stream.Collectors;
+
+/** Prints the summary of the queue. */
+record QueuePrinter(OutputOptions output, Clock clock) {
+    private static final int SHORT_COMMIT_LENGTH = 12;
+
+    void printQueue(QueueSummary queue) {
+        output.printResponse(queue, writer -> createTable(queue).print(writer));
+    }
+
+    private Table createTable(QueueSummary queue) {
+        Table fields = new Table(
+                        "Changes",
+                        queue.pendingCount() + " pending, " + queue.landedCount() + " landed, " + queue.failedCount()
+                                + " failed, " + queue.cancelledCount() + " cancelled")
+                .addRow(
+                        "Builds",
+                        queue.runningBuildCount() + " running, " + queue.cancellingBuildCount() + " cancelling, budget "
+                                + formatBudget(queue))
+                .addRow("Workers", queue.workerCount() + " with " + queue.workerSlotCount() + " slots");
+        LandingPause pause = queue.landingPause();
+        if (pause != null) {
+            fields.addRow(
+                    "Landing",
+                    "paused for " + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by "
+                            + pause.actor() + ": " + pause.reason());
+        }
+        if (queue.mainline() != null) {
+            addMainlineRows(fields, queue.mainline());
+        }
+        return fields;
+    }
+
+    private static String formatBudget(QueueSummary queue) {
+        return queue.budget()
+                + (queue.effectiveBudget() > queue.budget()
+                        ? " requested, " + queue.effectiveBudget() + " effective until builds finish"
+                        : "");
+    }
+
+    private static void addMainlineRows(Table fields, MainlineStatus mainline) {
+        if (mainline.commit() != null) {
+            fields.addRow(
+                    "Mainline",
+                    shortenCommit(mainline.commit()) + " " + ApiJson.formatEnum(mainline.health()) + ", "
+                            + mainline.landingCount() + " landing, " + mainline.heldCount() + " held");
+        }
+        MainlineStatus.Breakage breakage = mainline.breakage();
+        if (breakage != null) {
+            fields.addRow(
+                    "Broken",
+                    shortenCommit(breakage.commit()) + " fails without any change: see 'mergeq logs --build "
+                            + breakage.build() + "', then submit or push a fix");
+        }
+        MainlineRewrite rewrite = mainline.lastRewrite();
+        if (rewrite != null) {
+            fields.addRow(
+                    "Last rewrite",
+                    "the mainline was rewritten from " + shortenCommit(rewrite.oldCommit()) + " to "
+                            + shortenCommit(rewrite.commit()) + " at "
+                            + Instant.ofEpochSecond(rewrite.detectedAtMs() / 1000));
+        }
+        if (mainline.remoteError() != null) {
+            fields.addRow("Remote error", mainline.remoteError().lines().collect(Collectors.joining(" ")));
+        }
+    }
+
+    private static String shortenCommit(String commit) {
+        return commit.substring(0, SHORT_COMMIT_LENGTH);
+    }
+}

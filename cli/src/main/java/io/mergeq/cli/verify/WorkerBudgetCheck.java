@@ -1,0 +1,60 @@
+package io.mergeq.cli.verify;
+
+import static io.mergeq.cli.verify.CheckException.requireTrue;
+
+import com.google.common.collect.TreeMultiset;
+import io.mergeq.cli.verify.EventIndex.BuildEvents;
+import io.mergeq.cli.verify.WorkerRuns.FundedRun;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** P3 as the workers recorded it. */
+record WorkerBudgetCheck(WorkerRuns runs) {
+
+    /**
+     * Builds that run at once were all charged when the newest of them was funded. The budget of that moment therefore
+     * bounds their number, and none of them may have been released before it.
+     */
+    String checkBudget() {
+        PriorityQueue<FundedRun> running = new PriorityQueue<>(
+                Comparator.comparingLong(funded -> funded.run().endMs()));
+        TreeMultiset<BuildEvents> byFunding =
+                TreeMultiset.create(Comparator.comparingLong(build -> build.fundedCursor));
+        TreeMultiset<BuildEvents> byRelease =
+                TreeMultiset.create(Comparator.comparingLong(build -> build.releasedCursor));
+        int maxRunningCount = 0;
+        for (FundedRun started : runs.getFundedRuns()) {
+            if (!runs.isEndKnown(started.run())) {
+                continue;
+            }
+            running.add(started);
+            byFunding.add(started.events());
+            byRelease.add(started.events());
+            while (!running.isEmpty()
+                    && !runs.isRunningAt(running.element().run(), started.run().startMs())) {
+                BuildEvents stopped = running.remove().events();
+                byFunding.remove(stopped);
+                byRelease.remove(stopped);
+            }
+            if (!running.isEmpty()) {
+                BuildEvents newest = byFunding.elementSet().last();
+                BuildEvents firstReleased = byRelease.elementSet().first();
+                requireTrue(
+                        running.size() <= newest.budget,
+                        "%d builds run at time_ms %d, with a budget of %d",
+                        running.size(),
+                        started.run().startMs(),
+                        newest.budget);
+                requireTrue(
+                        firstReleased.releasedCursor > newest.fundedCursor,
+                        "build %s still runs at time_ms %d, after event %d released its slot",
+                        firstReleased.funding.build(),
+                        started.run().startMs(),
+                        firstReleased.releasedCursor);
+                maxRunningCount = Math.max(maxRunningCount, running.size());
+            }
+        }
+        runs.requireAllWorkers();
+        return "at most " + maxRunningCount + " builds ran at once, and none ran after the release of its slot";
+    }
+}

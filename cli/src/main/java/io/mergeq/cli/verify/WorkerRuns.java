@@ -1,0 +1,69 @@
+package io.mergeq.cli.verify;
+
+import static io.mergeq.cli.verify.CheckException.requireRecords;
+
+import io.mergeq.cli.verify.EventIndex.BuildEvents;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers' runs, joined with their events in the log. Checks compare workers' clocks only with each other, and relate
+ * them to the log through its order.
+ */
+final class WorkerRuns {
+
+    record FundedRun(BuildRun run, BuildEvents events) {}
+
+    private final RunRecords records;
+    private final long toleranceMs;
+    private final List<FundedRun> fundedRuns = new ArrayList<>();
+    private final Map<String, BuildRun> runsByBuild = new HashMap<>();
+
+    WorkerRuns(RunRecords records, long toleranceMs) {
+        this.records = records;
+        this.toleranceMs = toleranceMs;
+        for (BuildRun run : records.activity().runs()) {
+            runsByBuild.putIfAbsent(run.build(), run);
+            records.log().findBuild(run.build()).ifPresent(events -> fundedRuns.add(new FundedRun(run, events)));
+        }
+    }
+
+    /** Returns the runs that the log funds, in start order. */
+    List<FundedRun> getFundedRuns() {
+        return fundedRuns;
+    }
+
+    @Nullable
+    BuildRun findRun(String build) {
+        return runsByBuild.get(build);
+    }
+
+    boolean isRunningAt(BuildRun run, long timeMs) {
+        return isEndKnown(run) && run.endMs() > timeMs + toleranceMs;
+    }
+
+    /** The logs of a busy cluster's workers are read at different times, so a stop may just not have been read. */
+    boolean isEndKnown(BuildRun run) {
+        return run.isEndKnown() && (records.hasEnded() || run.result() != null);
+    }
+
+    boolean isWorkerRecorded(BuildEvents build) {
+        return records.activity().recordedWorkers().contains(build.funding.worker());
+    }
+
+    void requireAllWorkers() {
+        List<String> names = records.log().getBuilds().stream()
+                .filter(build -> !isWorkerRecorded(build))
+                .map(build -> String.valueOf(build.funding.worker()))
+                .distinct()
+                .sorted()
+                .toList();
+        requireRecords(
+                names.isEmpty(),
+                "the activity logs of %d workers are missing or have gaps, including %s"
+                        .formatted(names.size(), names.stream().limit(3).toList()));
+    }
+}
