@@ -106,6 +106,11 @@
               <finalName>mergeq-${project.version}</finalName>
               <appendAssemblyId>false</appendAssemblyId>
               <attach>false</attach>
+              <!-- When root unpacks the archive, its files must not belong to the account with the builder's id. -->
+              <overrideUid>0</overrideUid>
+              <overrideUserName>root</overrideUserName>
+              <overrideGid>0</overrideGid>
+              <overrideGroupName>root</overrideGroupName>
               <tarLongFileMode>posix</tarLongFileMode>
               <skipAssembly>${archive.skip}</skipAssembly>
             </configuration>

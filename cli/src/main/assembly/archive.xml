@@ -19,6 +19,7 @@
         <include>*.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>recipes/**</include>
       </includes>
     </fileSet>
   </fileSets>
