@@ -50,6 +50,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("workload", "simulation.WorkloadCommand");
 
         CLASS_NAMES.put("completion", "CompletionCommand");
+        CLASS_NAMES.put("help", "HelpCommand");
     }
 
     private CommandRegistry() {}

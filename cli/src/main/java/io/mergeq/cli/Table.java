@@ -4,11 +4,14 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A text table with left-aligned columns. */
 public final class Table {
     private static final String COLUMN_SEPARATOR = "  ";
+    private static final Pattern WIDE_CHARACTER =
+            Pattern.compile("[\\x{2E80}-\\x{A4CF}\\x{AC00}-\\x{D7A3}\\x{FF01}-\\x{FF60}]");
 
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] columnWidths;
@@ -26,7 +29,7 @@ public final class Table {
         List<String> row = new ArrayList<>();
         for (int column = 0; column < cells.length; column++) {
             String text = TerminalText.sanitizeText(Objects.toString(cells[column], "-"));
-            columnWidths[column] = Math.max(columnWidths[column], text.length());
+            columnWidths[column] = Math.max(columnWidths[column], getDisplayWidth(text));
             row.add(text);
         }
         rows.add(row);
@@ -39,11 +42,16 @@ public final class Table {
             for (int column = 0; column < row.size(); column++) {
                 String text = row.get(column);
                 line.append(text)
-                        .append(" ".repeat(columnWidths[column] - text.length()))
+                        .append(" ".repeat(columnWidths[column] - getDisplayWidth(text)))
                         .append(COLUMN_SEPARATOR);
             }
             writer.append(line.toString().stripTrailing()).append(System.lineSeparator());
         }
         writer.flush();
+    }
+
+    /** A Chinese, Japanese or Korean character takes two terminal columns. */
+    private static int getDisplayWidth(String text) {
+        return text.length() + (int) WIDE_CHARACTER.matcher(text).results().count();
     }
 }

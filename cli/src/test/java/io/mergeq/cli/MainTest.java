@@ -21,6 +21,12 @@ class MainTest {
     }
 
     @Test
+    void helpCommandShowsHelpOfNamedCommand() {
+        assertThat(runCommand("help", "submit").assertSuccess().standardOutput())
+                .contains("Usage: mergeq submit");
+    }
+
+    @Test
     void documentsAndCompletesEveryCommand() throws IOException {
         String manual = Files.readString(Path.of("../docs/cli.md"));
         String script = runCommand("completion").assertSuccess().standardOutput();
@@ -54,6 +60,14 @@ class MainTest {
     void suggestsCommandForMisspelledName() {
         assertThat(runCommand("clustr").assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
                 .contains("mergeq cluster");
+    }
+
+    @Test
+    void rejectsDirectoryAsConfigurationFile(@TempDir Path directory) {
+        assertThat(runCommand("status", "--config", directory)
+                        .assertExitStatus(ExitStatus.USAGE_ERROR)
+                        .standardError())
+                .contains(directory + ": must be a YAML file, but is a directory");
     }
 
     @Test

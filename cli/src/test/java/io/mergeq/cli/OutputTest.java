@@ -27,6 +27,15 @@ class OutputTest {
     }
 
     @Test
+    void alignsTableWithWideCharacters() {
+        StringWriter output = new StringWriter();
+
+        new Table("AUTHOR", "TITLE").addRow("李梅", "a").print(new PrintWriter(output));
+
+        assertThat(output.toString().lines()).containsExactly("AUTHOR  TITLE", "李梅    a");
+    }
+
+    @Test
     void rotationKeepsOnlyNewestLogFiles(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("node (100%).log");
         NumberedRollingPolicy policy = new NumberedRollingPolicy(file, 2);

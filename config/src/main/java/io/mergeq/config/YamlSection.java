@@ -53,6 +53,9 @@ public final class YamlSection {
 
     /** Reads {@code file}, whose {@code format} field must equal {@code format}. */
     public static <T> T readFile(Path file, String format, Function<YamlSection, T> reader) {
+        if (Files.isDirectory(file)) {
+            throw new ConfigException(file + ": must be a YAML file, but is a directory");
+        }
         try (InputStream input = Files.newInputStream(file)) {
             return readRoot(file, parseYaml(file, new UnicodeReader(input), new LoaderOptions()), format, reader);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.mergeq.worker;
 
+import com.google.common.base.Throwables;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -114,7 +115,9 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
                             .log(
                                     "The stream to coordinator {} closed: {}",
                                     address,
-                                    channel.isShutdown() ? "closed by this worker" : error.getMessage());
+                                    channel.isShutdown()
+                                            ? "closed by this worker"
+                                            : Throwables.getRootCause(error).getMessage());
                 }
                 onClosed.run();
             });
