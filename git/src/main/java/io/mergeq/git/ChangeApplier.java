@@ -5,13 +5,15 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.FailureReason;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies changes to a mainline commit without a working tree. Builds and landings both get their commits here. */
 public final class ChangeApplier {
     private static final int MAX_REPORTED_PATHS = 10;
+
+    /** In the year 2096. Git searches for merge bases newest first, so an old time makes it read the whole history. */
+    private static final long MERGE_COMMIT_TIME_S = 4_000_000_000L;
 
     private final Mirror mirror;
     private final Git git;
@@ -31,30 +33,32 @@ public final class ChangeApplier {
      */
     public ApplyResult applyChanges(String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS)
             throws GitException {
-        List<GitChange> gitChanges = changes.stream()
-                .map(change -> GitChange.fromPayload(change.payload()))
-                .toList();
-        mirror.fetchCommits(
-                Stream.concat(Stream.of(mainlineCommit), gitChanges.stream().map(GitChange::commit))
-                        .toList());
+        mirror.fetchCommits(listRequiredCommits(mainlineCommit, changes));
         return applyFetchedChanges(mainlineCommit, changes, commitTimeS);
+    }
+
+    /** Returns the commits that {@link #applyFetchedChanges} needs in the mirror. */
+    public static List<String> listRequiredCommits(String mainlineCommit, List<BuildRequest.TreeChange> changes) {
+        return Stream.concat(
+                        Stream.of(mainlineCommit),
+                        changes.stream()
+                                .map(change ->
+                                        GitChange.fromPayload(change.payload()).commit()))
+                .toList();
     }
 
     /** Like {@link #applyChanges}, for commits that are in the mirror. Checking that would walk a whole tree. */
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
-        List<GitChange> gitChanges = changes.stream()
-                .map(change -> GitChange.fromPayload(change.payload()))
-                .toList();
         String tip = mainlineCommit;
         String tree = git.runCommand("rev-parse", "--verify", tip + "^{tree}").getFirstLine();
         List<String> commits = new ArrayList<>();
         for (int index = 0; index < changes.size(); index++) {
             ChangeId id = changes.get(index).id();
-            GitChange change = gitChanges.get(index);
+            GitChange change = GitChange.fromPayload(changes.get(index).payload());
             // Starting a process dominates the time, so the two that a change needs run concurrently.
-            Future<SquashedMessage> pendingMessage =
-                    GitProcess.startTask(() -> SquashedMessage.readMessage(git, id, change));
+            GitTask<SquashedMessage> pendingMessage =
+                    GitTask.startTask(() -> SquashedMessage.readMessage(git, id, change));
             GitResult merge = mergeChange(tree, change);
             List<String> fields = merge.splitFields();
             if (merge.exitStatus() != 0) {
@@ -67,7 +71,7 @@ public final class ChangeApplier {
                 return new ApplyResult(tip, commits, new ApplyResult.Failure(id, FailureReason.EMPTY_DIFF, message));
             }
             tree = fields.get(0);
-            SquashedMessage message = GitProcess.awaitTask(pendingMessage);
+            SquashedMessage message = pendingMessage.run();
             tip = writer.writeCommit(tree, List.of(tip), message.author(), commitTimeS, message.text());
             commits.add(tip);
         }
@@ -77,7 +81,7 @@ public final class ChangeApplier {
     /** Returns the merged tree and then the conflicting paths, with exit status 1 for a conflict. */
     private GitResult mergeChange(String tree, GitChange change) throws GitException {
         // Git 2.39 has no --merge-base. A commit of the tree whose parents are the bases has the same effect.
-        String mainlineSide = writer.writeInternalCommit(tree, change.baseCommits(), "");
+        String mainlineSide = writer.writeInternalCommit(tree, change.baseCommits(), MERGE_COMMIT_TIME_S, "");
         GitResult result = git.runUnchecked(
                 "",
                 List.of(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
  */
 public final class Git {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+    private static final Pattern VERSION = Pattern.compile("(\\d+)\\.(\\d+)");
     private static final Pattern URL_CREDENTIALS = Pattern.compile("://[^/\\s]*@");
 
     /** The inherited variables that say how to reach a remote. Every other {@code GIT_} variable is removed. */
@@ -37,17 +39,29 @@ public final class Git {
     private final Duration timeout;
     private final Map<String, String> environment;
     private final boolean readsUserConfig;
+    private final ResultCheck resultCheck;
+
+    /** Sees the result of each command before its caller does. */
+    interface ResultCheck {
+        void checkResult(GitResult result) throws GitException;
+    }
 
     /** Creates a runner that ignores the system's and the user's git configuration. */
     public Git(Path directory) {
-        this(directory, DEFAULT_TIMEOUT, Map.of(), false);
+        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {});
     }
 
-    private Git(Path directory, Duration timeout, Map<String, String> environment, boolean readsUserConfig) {
+    private Git(
+            Path directory,
+            Duration timeout,
+            Map<String, String> environment,
+            boolean readsUserConfig,
+            ResultCheck resultCheck) {
         this.directory = directory;
         this.timeout = timeout;
         this.environment = environment;
         this.readsUserConfig = readsUserConfig;
+        this.resultCheck = resultCheck;
     }
 
     /** Returns {@code text} with the user name and password of each URL replaced. */
@@ -56,18 +70,22 @@ public final class Git {
     }
 
     public Git withTimeout(Duration newTimeout) {
-        return new Git(directory, newTimeout, environment, readsUserConfig);
+        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck);
     }
 
     public Git withVariable(String name, String value) {
         Map<String, String> extended = new HashMap<>(environment);
         extended.put(name, value);
-        return new Git(directory, timeout, extended, readsUserConfig);
+        return new Git(directory, timeout, extended, readsUserConfig, resultCheck);
     }
 
     /** Returns a runner that reads the user's configuration, for its credential helpers, proxies and SSH settings. */
     Git withUserConfig() {
-        return new Git(directory, timeout, environment, true);
+        return new Git(directory, timeout, environment, true, resultCheck);
+    }
+
+    Git withResultCheck(ResultCheck newCheck) {
+        return new Git(directory, timeout, environment, readsUserConfig, newCheck);
     }
 
     /** Runs git, and throws unless it exits with status 0. */
@@ -87,7 +105,18 @@ public final class Git {
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         configureEnvironment(builder.environment());
-        return GitProcess.runProcess(builder, arguments.get(0), input, timeout);
+        GitResult result = GitProcess.runProcess(builder, arguments.get(0), input, timeout);
+        resultCheck.checkResult(result);
+        return result;
+    }
+
+    void requireSupportedVersion() throws GitException {
+        String version = runCommand("version").getFirstLine();
+        Matcher matcher = VERSION.matcher(version);
+        if (!matcher.find()
+                || Integer.parseInt(matcher.group(1)) * 1_000 + Integer.parseInt(matcher.group(2)) < 2_039) {
+            throw new GitException("git 2.39 or later is required, but found " + version);
+        }
     }
 
     private void configureEnvironment(Map<String, String> variables) {

@@ -9,4 +9,10 @@ public final class GitException extends IOException {
     public GitException(String message) {
         super(Git.redactCredentials(message));
     }
+
+    /** Restores the interrupt status of the current thread. */
+    static GitException forInterrupt() {
+        Thread.currentThread().interrupt();
+        return new GitException("git was interrupted");
+    }
 }

@@ -2,12 +2,12 @@ package io.mergeq.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -22,11 +22,10 @@ final class GitProcess {
     /** The time between SIGTERM, on which git removes its lock files, and SIGKILL. */
     private static final long TERMINATION_TIMEOUT_MS = 2_000;
 
-    private static final ExecutorService STREAM_THREADS = Executors.newCachedThreadPool(task -> {
-        Thread thread = new Thread(task, "mergeq-git-stream");
-        thread.setDaemon(true);
-        return thread;
-    });
+    static final ExecutorService THREADS = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("mergeq-git-%d")
+            .setDaemon(true)
+            .build());
 
     private GitProcess() {}
 
@@ -40,9 +39,9 @@ final class GitProcess {
             throw new GitException("git " + subcommand + " could not start: " + e.getMessage());
         }
         try {
-            STREAM_THREADS.execute(() -> writeInput(process, input));
-            Future<String> output = STREAM_THREADS.submit(() -> readText(process.getInputStream()));
-            Future<String> errorOutput = STREAM_THREADS.submit(() -> readText(process.getErrorStream()));
+            THREADS.execute(() -> writeInput(process, input));
+            Future<String> output = THREADS.submit(() -> readText(process.getInputStream()));
+            Future<String> errorOutput = THREADS.submit(() -> readText(process.getErrorStream()));
             if (!process.waitFor(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
                 throw new TimeoutException();
             }
@@ -56,8 +55,7 @@ final class GitProcess {
         } catch (ExecutionException e) {
             throw new GitException("the output of git " + subcommand + " could not be read: " + e.getCause());
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new GitException("git " + subcommand + " was interrupted");
+            throw GitException.forInterrupt();
         } finally {
             if (process.isAlive()) {
                 terminateProcessTree(process);
@@ -65,28 +63,11 @@ final class GitProcess {
         }
     }
 
-    /** Runs {@code task}, which runs git commands, on another thread. */
-    static <T> Future<T> startTask(Callable<T> task) {
-        return STREAM_THREADS.submit(task);
-    }
-
-    static <T> T awaitTask(Future<T> task) throws GitException {
-        try {
-            return task.get();
-        } catch (ExecutionException e) {
-            throw new GitException(String.valueOf(e.getCause()));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            task.cancel(true);
-            throw new GitException("git was interrupted");
-        }
-    }
-
     private static void terminateProcessTree(Process process) {
         List<ProcessHandle> tree = Stream.concat(Stream.of(process.toHandle()), process.descendants())
                 .toList();
         tree.forEach(ProcessHandle::destroy);
-        CompletableFuture.delayedExecutor(TERMINATION_TIMEOUT_MS, TimeUnit.MILLISECONDS, STREAM_THREADS)
+        CompletableFuture.delayedExecutor(TERMINATION_TIMEOUT_MS, TimeUnit.MILLISECONDS, THREADS)
                 .execute(() -> tree.forEach(ProcessHandle::destroyForcibly));
     }
 

@@ -1,67 +1,53 @@
 package io.mergeq.git;
 
+import static io.mergeq.git.MirrorFiles.MAINLINE_REF;
+
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** A bare repository that caches objects of the remote. It holds nothing that cannot be fetched again. Thread-safe. */
+/**
+ * A bare repository that caches objects of the remote. It holds nothing that cannot be fetched again. A command that
+ * meets damage throws, and the next fetch first repairs the mirror, so callers only need to retry. Thread-safe.
+ */
 public final class Mirror {
     /** The name of the remote in the commands of {@link #getRemoteGit}. */
     public static final String REMOTE = "mergeq";
 
-    private static final String MAINLINE_REF = "refs/mergeq/mainline";
     private static final Duration CLONE_TIMEOUT = Duration.ofHours(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(10);
-    private static final Pattern VERSION = Pattern.compile("(\\d+)\\.(\\d+)");
-
-    /** Overrides the settings of the user that change what a fetch or a push does. */
-    private static final String CONFIG = """
-            [gc]
-            cruftPacks = true
-            [fetch]
-            prune = false
-            recurseSubmodules = no
-            [push]
-            followTags = false
-            gpgSign = false
-            recurseSubmodules = no
-            [color]
-            ui = never
-            remote = never
-            [remote "mergeq"]
-            tagOpt = --no-tags
-            url =\s""";
 
     private final Path directory;
-    private final Git git;
-    private final ReentrantLock fetchLock = new ReentrantLock(true);
+    private final MirrorFiles files;
+    private final Git uncheckedGit;
+    private final MirrorRepair repair;
+    private final RepairScheduler scheduler;
+    private final ReentrantLock mainlineLock = new ReentrantLock(true);
 
-    private Mirror(Path directory) {
+    private Mirror(Path directory, String remoteUrl) {
         this.directory = directory;
-        this.git = new Git(directory);
+        this.files = new MirrorFiles(directory, remoteUrl);
+        this.uncheckedGit = new Git(directory).withVariable("GIT_DIR", ".");
+        this.repair = new MirrorRepair(files, uncheckedGit);
+        this.scheduler = new RepairScheduler(repair);
     }
 
-    /** Opens or creates the mirror in {@code directory}, without contacting {@code remoteUrl}, a URL or an absolute path. */
+    /**
+     * Creates the mirror in {@code directory}, or opens it and removes what a crash or power loss left. It does not
+     * contact {@code remoteUrl}, a URL or an absolute path.
+     */
     public static Mirror open(Path directory, String remoteUrl) throws IOException {
-        Mirror mirror = new Mirror(Files.createDirectories(directory).toAbsolutePath());
-        // The configuration holds remoteUrl, which may hold credentials.
-        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        mirror.requireSupportedVersion();
-        Files.deleteIfExists(directory.resolve("config.lock"));
-        Files.deleteIfExists(directory.resolve(MAINLINE_REF + ".lock"));
-        mirror.git.runCommand("init", "--quiet", "--bare", "--template=");
-        String quotedUrl =
-                '"' + remoteUrl.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
-        Files.writeString(directory.resolve("mergeq.config"), CONFIG + quotedUrl + "\n");
-        mirror.git.runCommand("config", "include.path", "mergeq.config");
+        Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl);
+        mirror.files.writeLayout();
+        mirror.uncheckedGit.requireSupportedVersion();
+        mirror.files.deleteLocks();
+        mirror.repair.repairFiles();
         return mirror;
     }
 
@@ -69,89 +55,148 @@ public final class Mirror {
         return directory;
     }
 
-    /** Returns the runner for commands that do not contact the remote. */
+    /** Returns the runner for commands that use only the mirror. It throws if git prints an error. */
     public Git getGit() {
-        return git;
+        return uncheckedGit.withResultCheck(scheduler::rejectErrors);
     }
 
-    /** Returns the runner for {@code fetch}, {@code push} and {@code ls-remote} on {@link #REMOTE}. */
+    /** Returns the runner for commands on {@link #REMOTE}. */
     public Git getRemoteGit() {
-        return git.withUserConfig().withVariable("GIT_DIR", ".");
+        return addDamageDetection(uncheckedGit.withUserConfig());
+    }
+
+    /** Returns a copy of {@code git}, which reads objects of this mirror, whose errors can cause a repair. */
+    public Git addDamageDetection(Git git) {
+        return git.withResultCheck(scheduler::detectDamage);
+    }
+
+    /** Checks and repairs the mirror if a command has reported damage. A long check continues in the background. */
+    public void repairIfDamaged() throws GitException {
+        scheduler.runRequestedCheck();
+    }
+
+    /** Returns a number that each repair changes. */
+    public int getGeneration() {
+        return repair.getGeneration();
+    }
+
+    /** Returns false if damage or its repair may have made a command fail since {@code generation} was read. */
+    public boolean isIntactSince(int generation) throws GitException {
+        repairIfDamaged();
+        return !scheduler.isCheckRunning() && getGeneration() == generation;
     }
 
     /** Fetches the remote's default branch, and returns its tip. */
     public String fetchMainline() throws GitException {
-        fetchRefs(List.of());
-        return git.runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
+        return runWithMainlineLock(() -> {
+            fetchWithMainline(List.of()).requireSuccess();
+            return getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
+        });
     }
 
     /** Fetches {@code commits} with their history, unless all of it is present. */
     public void fetchCommits(Collection<String> commits) throws GitException {
-        if (containsCommits(commits)) {
-            return;
-        }
-        acquireFetchLock();
-        try {
-            if (!containsCommits(commits)) {
-                fetchRefs(commits);
-            }
-        } finally {
-            fetchLock.unlock();
+        repairIfDamaged();
+        if (!containsCommits(commits)) {
+            runWithMainlineLock(() -> fetchMissingCommits(commits));
         }
     }
 
-    /** Returns whether {@code commits} and every object that they reach are present. */
+    /** Fetches {@code refspecs}, concurrently with other fetches. No other thread may use their destination refs. */
+    public GitResult fetchRefs(List<String> refspecs) throws GitException {
+        return runBetweenRepairs(() -> runFetch(getRemoteGit(), refspecs, "--no-auto-maintenance"));
+    }
+
+    /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */
+    public GitResult pushRefs(List<String> arguments, Duration timeout) throws GitException {
+        List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
+        command.addAll(arguments);
+        return getRemoteGit().withTimeout(timeout).runUnchecked("", command);
+    }
+
+    /** Returns whether {@code commits} and every object that they reach are present. It may walk a whole tree. */
     public boolean containsCommits(Collection<String> commits) throws GitException {
         List<String> arguments =
                 List.of("rev-list", "--objects", "--quiet", "--stdin", "--not", "--glob=" + MAINLINE_REF + "*");
-        return git.runUnchecked(joinLines(commits), arguments).exitStatus() == 0;
+        return commits.isEmpty()
+                || uncheckedGit.runUnchecked(joinLines(commits), arguments).exitStatus() == 0;
     }
 
     /** Returns whether {@code ancestor} is {@code descendant} or one of its ancestors. Both must be present. */
     public boolean isAncestor(String ancestor, String descendant) throws GitException {
-        GitResult result = git.runUnchecked("", List.of("merge-base", "--is-ancestor", ancestor, descendant));
+        GitResult result = getGit().runUnchecked("", List.of("merge-base", "--is-ancestor", ancestor, descendant));
         if (result.exitStatus() > 1) {
             throw result.toException();
         }
         return result.exitStatus() == 0;
     }
 
-    /** Every fetch updates the mainline ref, which tells the remote what the next fetch can omit. */
-    private void fetchRefs(Collection<String> commits) throws GitException {
-        acquireFetchLock();
-        try {
-            boolean empty =
-                    git.runCommand("for-each-ref", MAINLINE_REF).output().isEmpty();
-            getRemoteGit()
-                    .withTimeout(empty ? CLONE_TIMEOUT : FETCH_TIMEOUT)
-                    .runWithInput(
-                            "+HEAD:" + MAINLINE_REF + "\n" + joinLines(commits),
-                            "fetch",
-                            "--quiet",
-                            "--no-write-fetch-head",
-                            "--stdin",
-                            REMOTE);
-        } finally {
-            fetchLock.unlock();
-        }
+    ObjectFiles getObjectFiles() {
+        return files.getObjects();
     }
 
-    private void acquireFetchLock() throws GitException {
-        try {
-            fetchLock.lockInterruptibly();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new GitException("git fetch was interrupted");
+    /** Returns false if another thread has fetched {@code commits} meanwhile. */
+    private boolean fetchMissingCommits(Collection<String> commits) throws GitException {
+        if (containsCommits(commits)) {
+            return false;
         }
+        GitResult fetch = fetchWithMainline(commits);
+        // Without protocol version 2 only the tips of refs can be requested, so older mainline commits must be left
+        // out.
+        if (fetch.errorOutput().contains("unadvertised object")) {
+            fetchWithMainline(List.of()).requireSuccess();
+            List<String> missingCommits = new ArrayList<>();
+            for (String commit : commits) {
+                if (!containsCommits(List.of(commit))) {
+                    missingCommits.add(commit);
+                }
+            }
+            fetch = fetchWithMainline(missingCommits);
+        }
+        fetch.requireSuccess();
+        return true;
     }
 
-    private void requireSupportedVersion() throws GitException {
-        String version = git.runCommand("version").getFirstLine();
-        Matcher matcher = VERSION.matcher(version);
-        if (!matcher.find()
-                || Integer.parseInt(matcher.group(1)) * 1_000 + Integer.parseInt(matcher.group(2)) < 2_039) {
-            throw new GitException("git 2.39 or later is required, but found " + version);
+    /** Updates the mainline ref too, which tells the remote what the next fetch can omit. */
+    private GitResult fetchWithMainline(Collection<String> commits) throws GitException {
+        List<String> refspecs = Stream.concat(Stream.of("+HEAD:" + MAINLINE_REF), commits.stream())
+                .toList();
+        // With --keep even a small clone is stored as a pack, which git syncs.
+        return getGit().runCommand("for-each-ref", MAINLINE_REF).output().isEmpty()
+                ? runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep")
+                : runFetch(getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs, "--auto-maintenance");
+    }
+
+    private GitResult runFetch(Git git, List<String> refspecs, String option) throws GitException {
+        for (String refspec : refspecs) {
+            if (refspec.contains(":")) {
+                files.deleteRefLock(refspec.substring(refspec.indexOf(':') + 1));
+            }
         }
+        GitResult fetch = git.runUnchecked(
+                joinLines(refspecs),
+                List.of(
+                        "fetch",
+                        "--quiet",
+                        "--no-write-fetch-head",
+                        "--no-show-forced-updates",
+                        option,
+                        "--stdin",
+                        REMOTE));
+        // In this case git keeps the old value of the ref, and exits with status 0.
+        if (fetch.errorOutput().contains("shallow roots are not allowed")) {
+            throw new GitException("the remote is a shallow repository, but mergeq needs its whole history");
+        }
+        return fetch;
+    }
+
+    private <T> T runWithMainlineLock(GitTask<T> task) throws GitException {
+        return GitTask.runWithLock(mainlineLock, () -> runBetweenRepairs(task));
+    }
+
+    private <T> T runBetweenRepairs(GitTask<T> task) throws GitException {
+        repairIfDamaged();
+        return GitTask.runWithLock(repair.getSharedLock(), task);
     }
 
     private static String joinLines(Collection<String> lines) {

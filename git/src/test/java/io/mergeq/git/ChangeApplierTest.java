@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.ChangeId;
+import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +96,25 @@ class ChangeApplierTest {
         remote.getCloneGit().runCommand("mv", "README", "read me");
         remote.commitAndPush("main", "Rename");
         assertThat(listChangedPaths(applyChange(change))).containsExactly("read me");
+    }
+
+    @Test
+    void mergeReadsNoOldHistory() throws IOException {
+        mirror.fetchMainline();
+        String oldCommit = remote.pushToMainline(Map.of());
+        remote.pushToMainline(Map.of());
+        remote.pushToMainline(Map.of());
+        GitChange change = remote.createBranch("branch", Map.of("file", "content"));
+        mirror.fetchCommits(List.of(change.commit()));
+        Files.delete(MirrorDamage.getLooseObjectFile(mirror.getDirectory(), oldCommit));
+
+        assertThat(new ChangeApplier(mirror)
+                        .applyFetchedChanges(
+                                remote.resolveRevision("main"),
+                                List.of(new BuildRequest.TreeChange(new ChangeId("c1"), change.toPayload())),
+                                0)
+                        .commits())
+                .hasSize(1);
     }
 
     @Test

@@ -62,6 +62,7 @@ final class LandingFixture implements LandingQueue {
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(history);
     private final Mirror workerMirror;
+    private Path leaderMirrorDirectory;
     private Lander lander;
     private Runnable actionBeforeNextCommand = () -> {};
 
@@ -82,7 +83,20 @@ final class LandingFixture implements LandingQueue {
 
     /** Replaces the lander with one that has an empty mirror. */
     void replaceLeader() throws IOException {
-        Mirror mirror = openMirror();
+        startLeader(openMirror());
+    }
+
+    /** Replaces the lander with one that opens the same mirror. */
+    void restartLeader() throws IOException {
+        startLeader(Mirror.open(leaderMirrorDirectory, remote.getUrl()));
+    }
+
+    Path getLeaderMirrorDirectory() {
+        return leaderMirrorDirectory;
+    }
+
+    private void startLeader(Mirror mirror) {
+        leaderMirrorDirectory = mirror.getDirectory();
         TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
         // Every step finds the poll interval elapsed.
         AtomicLong timeS = new AtomicLong(1_800_000_000);

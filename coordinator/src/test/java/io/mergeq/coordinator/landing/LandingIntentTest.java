@@ -9,8 +9,10 @@ import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.Verdict;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.Git;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.RemoteRefs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +102,22 @@ class LandingIntentTest {
         assertThat(queue.getVerdict("b").state()).isEqualTo(FinalState.LANDED);
         assertThat(queue.getMainline().getLastRewrite().oldCommit())
                 .isEqualTo(state.intent().getTipCommit());
+    }
+
+    @Test
+    void completesIntentThatVersion010Pushed() throws IOException {
+        LandingState state = beginLanding();
+        pushAsOtherLeader(state);
+        Git git = queue.remote.getRemoteGit();
+        String fence =
+                git.runCommand("cat-file", "commit", RemoteRefs.FENCE_REF).output();
+        String time = "> " + state.intent().commitTimeS() + " ";
+        assertThat(fence).contains(time);
+        String oldFence = git.runWithInput(fence.replace(time, "> 0 "), "hash-object", "-w", "-t", "commit", "--stdin")
+                .getFirstLine();
+        git.runCommand("update-ref", RemoteRefs.FENCE_REF, oldFence);
+
+        assertThat(pushAsOtherLeader(state)).isEqualTo(IntentOutcome.Kind.LANDED);
     }
 
     @Test

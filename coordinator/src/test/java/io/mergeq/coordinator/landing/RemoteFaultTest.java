@@ -45,6 +45,7 @@ class RemoteFaultTest {
     @CsvSource({
         "refs/, unavailable",
         "refs/mergeq/, unknown namespace",
+        "refs/heads/main, main is frozen for the release",
         "refs/heads/main, API rate limit exceeded",
         "refs/heads/main, GH006: Protected branch update failed"
     })
@@ -65,6 +66,28 @@ class RemoteFaultTest {
         queue.runLander();
 
         queue.assertLanded("a", "b", "c", "e");
+        queue.assertFailed("d", FailureReason.PUSH_REJECTED, "y/d holds a secret");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "echo cannot move main to $3 in request $$;"})
+    void failsNothingWhileUpdateHookBlocksBranch(String output) throws IOException {
+        queue.remote.installHook(
+                "update", "echo checking $1; if [ $1 = refs/heads/main ]; then " + output + " exit 1; fi");
+        assertBacksOff("hook declined");
+        queue.remote.installHook("update", "");
+        assertRecovers();
+    }
+
+    @Test
+    void failsChangeAlthoughHookAlsoDeclinesEmptyCommits() throws IOException {
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                if git diff --quiet $2 $3; then echo 'the commit is empty'; exit 1; fi
+                if git cat-file -e $3:y/d 2>/dev/null; then echo 'y/d holds a secret'; exit 1; fi
+                """);
+        queue.runLander();
+
         queue.assertFailed("d", FailureReason.PUSH_REJECTED, "y/d holds a secret");
     }
 

@@ -16,7 +16,7 @@ import java.util.List;
  * intent's expected value, so exactly one of them takes effect, however many leaders try and however late.
  */
 public final class IntentPusher {
-    private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(10);
+    static final Duration PUSH_TIMEOUT = Duration.ofMinutes(10);
     private static final IntentOutcome LANDED = new IntentOutcome(IntentOutcome.Kind.LANDED, "");
 
     private final Mirror mirror;
@@ -56,7 +56,12 @@ public final class IntentPusher {
         if (!refsAfterPush.equals(refs)) {
             return abandonIntent(intent, "the remote changed");
         }
-        return fenceIntent(intent, refsAfterPush, IntentOutcome.fromFailedPush(push, refs.branchRef()));
+        PushRefusal refusal = PushRefusal.fromPush(push, refs.branchRef());
+        boolean declined = refusal.isDeclinedByHook()
+                && !refusal.namesGeneralCause()
+                && new HookCheck(mirror).isCausedByCommits(intent, refs.branchRef(), refusal);
+        IntentOutcome.Kind kind = declined ? IntentOutcome.Kind.DECLINED : IntentOutcome.Kind.REMOTE_ERROR;
+        return fenceIntent(intent, refsAfterPush, new IntentOutcome(kind, refusal.formatMessage()));
     }
 
     /** Abandons {@code intent} unless it has already landed. */
@@ -68,28 +73,36 @@ public final class IntentPusher {
     private IntentOutcome fenceIntent(LandingIntent intent, RemoteRefs refs, IntentOutcome abandonment)
             throws GitException {
         if (!refs.fence().equals(intent.expectedFence())) {
-            return refs.fence().equals(writeFence(intent, "landed")) ? LANDED : abandonment;
+            // Version 0.1.0 wrote fences with time 0.
+            boolean landed = refs.fence().equals(writeFence(intent, "landed"))
+                    || refs.fence().equals(writeFence(intent, "landed", 0));
+            return landed ? LANDED : abandonment;
         }
         GitResult push = pushFence(intent, writeFence(intent, "abandoned"), List.of());
         if (push.exitStatus() != 0) {
             throw new GitException("the push of " + RemoteRefs.FENCE_REF + " failed: "
-                    + IntentOutcome.fromFailedPush(push, RemoteRefs.FENCE_REF).message());
+                    + PushRefusal.fromPush(push, RemoteRefs.FENCE_REF).formatMessage());
         }
         return abandonment;
     }
 
     private GitResult pushFence(LandingIntent intent, String fence, List<String> mainlineArguments)
             throws GitException {
-        List<String> arguments = new ArrayList<>(List.of("push", "--porcelain", "--atomic", Mirror.REMOTE));
+        List<String> arguments = new ArrayList<>(List.of("--atomic"));
         arguments.addAll(mainlineArguments);
         arguments.add("--force-with-lease=" + RemoteRefs.FENCE_REF + ":" + intent.expectedFence());
         arguments.add(fence + ":" + RemoteRefs.FENCE_REF);
-        return mirror.getRemoteGit().withTimeout(PUSH_TIMEOUT).runUnchecked("", arguments);
+        return mirror.pushRefs(arguments, PUSH_TIMEOUT);
     }
 
+    /** The time is recent, because both sides of a push read all history that is newer than a pushed commit. */
     private String writeFence(LandingIntent intent, String outcome) throws GitException {
+        return writeFence(intent, outcome, intent.commitTimeS());
+    }
+
+    private String writeFence(LandingIntent intent, String outcome, long timeS) throws GitException {
         String emptyTree = mirror.getGit().runCommand("mktree").getFirstLine();
         return new CommitWriter(mirror)
-                .writeInternalCommit(emptyTree, List.of(), "Intent " + intent.id() + " " + outcome + "\n");
+                .writeInternalCommit(emptyTree, List.of(), timeS, "Intent " + intent.id() + " " + outcome + "\n");
     }
 }

@@ -128,16 +128,15 @@ public final class MainlineInspector {
         return failure == null ? null : failure.reason();
     }
 
-    /** An ancestor of the fetched tip needs no fetch, so this fails only after a rewrite. */
+    /** Returns false if {@code commit} is neither an ancestor of the remote's tip nor available by its id. */
     private boolean tryFetchCommit(String commit) throws GitException {
-        if (mirror.containsCommits(List.of(commit))) {
-            return true;
-        }
         try {
             mirror.fetchCommits(List.of(commit));
             return true;
         } catch (GitException e) {
-            return false;
+            // This throws in an outage and repairs a damaged mirror, so that neither is taken for a rewrite.
+            mirror.fetchMainline();
+            return mirror.containsCommits(List.of(commit));
         }
     }
 }

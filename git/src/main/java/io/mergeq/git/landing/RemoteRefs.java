@@ -17,6 +17,7 @@ public record RemoteRefs(String branchRef, String tip, String fence) {
     private static final String SYMBOLIC_PREFIX = "ref: ";
 
     public static RemoteRefs readRefs(Mirror mirror) throws GitException {
+        mirror.repairIfDamaged();
         String output = mirror.getRemoteGit()
                 .runCommand("ls-remote", "--symref", Mirror.REMOTE, "HEAD", FENCE_REF)
                 .output();

@@ -6,28 +6,18 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
-import io.mergeq.git.Mirror;
 import io.mergeq.git.SquashedMessage;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches branches, and reads their commits and those of the mainline. */
+/** Reads the commits of fetched branches and of the mainline. */
 final class BranchReader {
     private static final int MAX_COMMIT_COUNT = 5_000;
-    private static final String BRANCH_PREFIX = "refs/heads/";
-    private static final String INCOMING_PREFIX = "refs/mergeq/incoming/";
     private static final int COMMIT_FIELD_COUNT = 5;
 
-    private final Mirror mirror;
     private final Git git;
-
-    /** Concurrent fetches write distinct local refs. Reusing the indexes bounds the number of those refs. */
-    private final BitSet usedRefIndexes = new BitSet();
 
     /**
      * A commit of the mainline.
@@ -36,22 +26,13 @@ final class BranchReader {
      */
     record MainlineCommit(String authorTime, @Nullable ChangeId change) {}
 
-    BranchReader(Mirror mirror) {
-        this.mirror = mirror;
-        this.git = mirror.getGit();
+    BranchReader(Git git) {
+        this.git = git;
     }
 
-    /** Returns the one name under which {@code ref} is stored: a branch's short name, unless that is ambiguous. */
-    static String normalizeRef(String ref) {
-        return ref.startsWith(BRANCH_PREFIX) && !ref.startsWith(BRANCH_PREFIX + "refs/")
-                ? ref.substring(BRANCH_PREFIX.length())
-                : ref;
-    }
-
-    FetchedBranch fetchBranch(String name) throws IOException {
-        List<String> tips = fetchTips(name);
-        String tip = tips.get(0);
-        String mainline = tips.get(1);
+    FetchedBranch readBranch(String name, BranchFetcher.Tips tips) throws GitException {
+        String tip = tips.branchCommit();
+        String mainline = tips.mainlineCommit();
         GitResult mergeBases = git.runUnchecked("", List.of("merge-base", "--all", tip, mainline));
         if (mergeBases.exitStatus() == 1) {
             throw new InvalidBranchException(name, "has no commit in common with the mainline");
@@ -105,39 +86,6 @@ final class BranchReader {
                 lines.get(0), trailer.startsWith(prefix) ? new ChangeId(trailer.substring(prefix.length())) : null);
     }
 
-    private List<String> fetchTips(String name) throws IOException {
-        String fullName = name.startsWith("refs/") ? name : BRANCH_PREFIX + name;
-        int index = acquireRefIndex();
-        try {
-            String branchRef = INCOMING_PREFIX + index + "-branch";
-            String mainlineRef = INCOMING_PREFIX + index + "-mainline";
-            Files.deleteIfExists(mirror.getDirectory().resolve(branchRef + ".lock"));
-            Files.deleteIfExists(mirror.getDirectory().resolve(mainlineRef + ".lock"));
-            GitResult fetch = mirror.getRemoteGit()
-                    .runUnchecked(
-                            "+" + fullName + ":" + branchRef + "\n+HEAD:" + mainlineRef + "\n",
-                            List.of(
-                                    "fetch",
-                                    "--quiet",
-                                    "--no-write-fetch-head",
-                                    "--no-auto-maintenance",
-                                    "--no-show-forced-updates",
-                                    "--stdin",
-                                    Mirror.REMOTE));
-            if (fetch.errorOutput().contains("couldn't find remote ref refs/")) {
-                throw new InvalidBranchException(name, "does not exist in the repository; push it first");
-            }
-            fetch.requireSuccess();
-            GitResult tips = git.runUnchecked("", List.of("rev-parse", branchRef + "^{commit}", mainlineRef));
-            if (tips.errorOutput().contains("expected commit type")) {
-                throw new InvalidBranchException(name, "does not name a commit");
-            }
-            return tips.requireSuccess().output().lines().toList();
-        } finally {
-            releaseRefIndex(index);
-        }
-    }
-
     private List<FetchedBranch.Commit> readCommits(String range, int maxCount) throws GitException {
         List<String> fields = git.runCommand(
                         "log",
@@ -156,15 +104,5 @@ final class BranchReader {
                         row.get(3),
                         row.get(4)))
                 .toList();
-    }
-
-    private synchronized int acquireRefIndex() {
-        int index = usedRefIndexes.nextClearBit(0);
-        usedRefIndexes.set(index);
-        return index;
-    }
-
-    private synchronized void releaseRefIndex(int index) {
-        usedRefIndexes.clear(index);
     }
 }

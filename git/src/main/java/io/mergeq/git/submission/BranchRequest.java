@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 /** A user's request to land {@code ref}, which is a valid ref name. */
 public record BranchRequest(ChangeId id, String ref, String submitter, boolean administrator) {
     public BranchRequest {
-        ref = BranchReader.normalizeRef(ref);
+        ref = BranchFetcher.normalizeRef(ref);
     }
 
     /** Hashes the name and not the commit, so that a retry is recognized after the ref has moved. Digests are stored. */

@@ -32,6 +32,7 @@ public final class BranchSubmitter {
 
     private final Mirror mirror;
     private final SubmissionQueue queue;
+    private final BranchFetcher fetcher;
     private final BranchReader reader;
     private final BranchAnalyzer analyzer;
     private final int maxTargetCount;
@@ -52,7 +53,8 @@ public final class BranchSubmitter {
             Clock clock) {
         this.mirror = mirror;
         this.queue = queue;
-        this.reader = new BranchReader(mirror);
+        this.fetcher = new BranchFetcher(mirror);
+        this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
         this.maxTargetCount = maxTargetCount;
         // Each of two graphs may wait for the checkout and then run the target command.
@@ -103,7 +105,7 @@ public final class BranchSubmitter {
             mirror.fetchCommits(List.of(queueMainline));
             mirrorCloned = true;
         }
-        FetchedBranch branch = reader.fetchBranch(request.ref());
+        FetchedBranch branch = reader.readBranch(request.ref(), fetcher.fetchTips(request.ref()));
         LandedChanges landed = new LandedChanges(mirror, reader, queue, branch, queueMainline);
         BranchStack stack =
                 BranchStack.computeStack(branch, AcceptedBranch.fromSubmissions(state.submissions()), landed);

@@ -4,10 +4,10 @@ import com.google.common.collect.Lists;
 import io.mergeq.core.FinalChange;
 import io.mergeq.core.Submission;
 import io.mergeq.core.UndecidedChanges;
-import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -27,23 +27,23 @@ public final class CommitPins {
 
     private static final Pattern PIN_NAME = Pattern.compile(PREFIX + "(\\d{1,18})-[0-9a-f-]{36}");
     private static final int MAX_DELETIONS_PER_PUSH = 500;
+    private static final Duration PUSH_TIMEOUT = Duration.ofMinutes(2);
 
     /** Allows for final changes without a pin. A pin whose change is not found is deleted when it has expired. */
     private static final int EXTRA_FINAL_CHANGE_COUNT = 200;
 
-    private final Git remoteGit;
+    private final Mirror mirror;
     private final SubmissionQueue queue;
 
     public CommitPins(Mirror mirror, SubmissionQueue queue) {
-        this.remoteGit = mirror.getRemoteGit();
+        this.mirror = mirror;
         this.queue = queue;
     }
 
     /** Pushes a new pin of the tip of {@code branch}, and returns its name. */
     String createPin(FetchedBranch branch, long expiresAtMs) throws GitException {
         String name = PREFIX + expiresAtMs + "-" + UUID.randomUUID();
-        GitResult push = remoteGit.runUnchecked(
-                "", List.of("push", "--porcelain", Mirror.REMOTE, branch.tip().id() + ":" + name));
+        GitResult push = mirror.pushRefs(List.of(branch.tip().id() + ":" + name), PUSH_TIMEOUT);
         if (push.output().contains("hook declined")) {
             throw new InvalidBranchException(
                     branch.name(),
@@ -59,7 +59,7 @@ public final class CommitPins {
 
     /** Deletes the pins of final changes, and the expired pins of submissions that were never accepted. */
     public void deleteUnusedPins() throws GitException {
-        List<MatchResult> pins = PIN_NAME.matcher(remoteGit
+        List<MatchResult> pins = PIN_NAME.matcher(mirror.getRemoteGit()
                         .runCommand("ls-remote", Mirror.REMOTE, PREFIX + "*")
                         .output())
                 .results()
@@ -79,12 +79,7 @@ public final class CommitPins {
                 .map(pin -> ":" + pin.group())
                 .toList();
         for (List<String> batch : Lists.partition(deletions, MAX_DELETIONS_PER_PUSH)) {
-            remoteGit
-                    .runUnchecked(
-                            "",
-                            Stream.concat(Stream.of("push", "--quiet", Mirror.REMOTE), batch.stream())
-                                    .toList())
-                    .requireSuccess();
+            mirror.pushRefs(batch, PUSH_TIMEOUT).requireSuccess();
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.io.MoreFiles;
 import io.mergeq.config.Values;
 import io.mergeq.git.Git;
+import io.mergeq.git.Mirror;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,17 +28,19 @@ final class CommandGraphSource implements GraphSource {
     private final String command;
     private final Duration timeout;
     private final Path checkoutDirectory;
+    private final TreeCheckout checkout;
     private final Path outputFile;
     private final Path errorFile;
     private final ReentrantLock checkoutLock = new ReentrantLock(true);
     private final Cache<String, TargetGraph> graphsByTree =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_GRAPHS).build();
 
-    CommandGraphSource(Git git, Path directory, String command, Duration timeout) {
-        this.git = git;
+    CommandGraphSource(Mirror mirror, Path directory, String command, Duration timeout) {
+        this.git = mirror.getGit();
         this.command = command;
         this.timeout = timeout;
         this.checkoutDirectory = directory.resolve("checkout");
+        this.checkout = new TreeCheckout(mirror, checkoutDirectory, directory.resolve("index"));
         this.outputFile = directory.resolve("stdout");
         this.errorFile = directory.resolve("stderr");
     }
@@ -68,7 +71,7 @@ final class CommandGraphSource implements GraphSource {
         try {
             TargetGraph graph = graphsByTree.getIfPresent(tree);
             if (graph == null) {
-                checkOutTree(tree);
+                checkout.checkOutTree(tree);
                 graph = GraphParser.parseGraph(getName(), runCommand());
                 graphsByTree.put(tree, graph);
             }
@@ -76,18 +79,6 @@ final class CommandGraphSource implements GraphSource {
         } finally {
             checkoutLock.unlock();
         }
-    }
-
-    private void checkOutTree(String tree) throws IOException {
-        Files.createDirectories(checkoutDirectory);
-        Files.deleteIfExists(checkoutDirectory.resolveSibling("index.lock"));
-        Git checkout = git.withVariable("GIT_DIR", ".")
-                .withVariable("GIT_WORK_TREE", checkoutDirectory.toString())
-                .withVariable(
-                        "GIT_INDEX_FILE",
-                        checkoutDirectory.resolveSibling("index").toString());
-        checkout.runCommand("read-tree", "--reset", "-u", tree);
-        checkout.runCommand("clean", "-ffdxq");
     }
 
     private String runCommand() throws IOException, InterruptedException {

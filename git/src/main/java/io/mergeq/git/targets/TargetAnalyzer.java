@@ -35,7 +35,7 @@ public final class TargetAnalyzer {
                 git,
                 config.targetCommand()
                         .<GraphSource>map(
-                                command -> new CommandGraphSource(git, directory, command, config.targetTimeout()))
+                                command -> new CommandGraphSource(mirror, directory, command, config.targetTimeout()))
                         .orElseGet(() -> new FileGraphSource(git)));
     }
 

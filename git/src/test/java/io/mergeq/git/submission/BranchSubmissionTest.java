@@ -2,6 +2,7 @@ package io.mergeq.git.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
@@ -11,6 +12,7 @@ import io.mergeq.core.Rejection;
 import io.mergeq.core.Verdict;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BranchSubmissionTest {
@@ -169,6 +172,19 @@ class BranchSubmissionTest {
         Files.move(movedRemote, Path.of(remote.getUrl()));
 
         queue.submitBranch("a");
+        assertThat(queue.landChange("a")).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY_OBJECTS", "MISSING_OBJECTS", "EMPTY_REFS", "STALE_LOCKS", "TRUNCATED_PACKS"})
+    void acceptsRetryAfterMirrorIsDamaged(MirrorDamage damage) throws IOException {
+        queue.submitNewBranch("first", "main", Map.of("first", "1"));
+        remote.createBranch("a", Map.of("a", "1"));
+        damage.damageMirror(queue.mirror.getDirectory().resolveSibling("follower"));
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreException(GitException.class)
+                .until(() -> queue.submitRef("a", "a") instanceof SubmissionResult.Accepted);
+
         assertThat(queue.landChange("a")).containsExactly("a");
     }
 

@@ -9,6 +9,7 @@ import io.mergeq.core.BuildResult;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +29,12 @@ final class BuildRunner {
 
     private static final int MAX_MESSAGE_LENGTH = 1_000;
     private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
+    private static final BuildReport MIRROR_DAMAGED =
+            createReport(BuildResult.CANCELLED, "git reported damage in the worker's mirror");
 
     private final BuildConfig config;
     private final CommitFetcher fetcher;
-    private final ChangeApplier applier;
+    private final Mirror mirror;
     private final WatchdogClient watchdog;
 
     /** A stack, so that builds use few checkouts, and the most recently updated ones. */
@@ -40,18 +43,33 @@ final class BuildRunner {
     BuildRunner(
             BuildConfig config,
             CommitFetcher fetcher,
-            ChangeApplier applier,
+            Mirror mirror,
             WatchdogClient watchdog,
             List<Workspace> workspaces) {
         this.config = config;
         this.fetcher = fetcher;
-        this.applier = applier;
+        this.mirror = mirror;
         this.watchdog = watchdog;
         this.freeWorkspaces = new LinkedBlockingDeque<>(workspaces);
     }
 
     /** Returns the report once no process of the build is left. An exception is an infrastructure error. */
     BuildReport runBuild(BuildRequest request, BuildControl control, BoundedLog log)
+            throws IOException, InterruptedException {
+        int generation = mirror.getGeneration();
+        try {
+            BuildReport report = runSteps(request, control, log);
+            // The build's own git commands read the mirror's objects.
+            return report.result() == BuildResult.FAILED && !mirror.isIntactSince(generation) ? MIRROR_DAMAGED : report;
+        } catch (GitException e) {
+            if (!mirror.isIntactSince(generation)) {
+                return MIRROR_DAMAGED;
+            }
+            throw e;
+        }
+    }
+
+    private BuildReport runSteps(BuildRequest request, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
         String mainlineCommit = request.mainlineCommit();
         if (mainlineCommit == null) {
@@ -68,7 +86,7 @@ final class BuildRunner {
                     fetchError.get().contains(MISSING_COMMIT_ERROR) ? BuildResult.LOST : BuildResult.CANCELLED,
                     "cannot fetch from the repository: " + fetchError.get());
         }
-        ApplyResult applied = applier.applyChanges(mainlineCommit, request.changes(), 0);
+        ApplyResult applied = new ChangeApplier(mirror).applyFetchedChanges(mainlineCommit, request.changes(), 0);
         ApplyResult.Failure failure = applied.failure();
         if (failure != null) {
             return failure.toBuildReport();

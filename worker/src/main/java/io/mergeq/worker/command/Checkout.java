@@ -30,11 +30,14 @@ final class Checkout {
     private final Path objectDirectory;
     private final Git git;
 
+    /** Files of an earlier process are not reused: after a power loss, one may match the index without its content. */
+    private boolean created;
+
     Checkout(Path directory, Path gitDirectory, Mirror mirror) {
         this.directory = directory;
         this.gitDirectory = gitDirectory;
         this.objectDirectory = mirror.getDirectory().resolve("objects");
-        this.git = new Git(directory)
+        this.git = mirror.addDamageDetection(new Git(directory))
                 .withTimeout(GIT_TIMEOUT)
                 .withVariable("GIT_DIR", gitDirectory.toString())
                 .withVariable("GIT_WORK_TREE", directory.toString());
@@ -42,11 +45,12 @@ final class Checkout {
 
     /** Makes the working tree equal to {@code commit}, with no other file. */
     void resetTo(String commit) throws IOException, InterruptedException {
-        if (!tryIncrementalReset(commit)) {
+        if (!created || !tryIncrementalReset(commit)) {
             deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit);
             checkOutCommit(commit);
+            created = true;
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit);

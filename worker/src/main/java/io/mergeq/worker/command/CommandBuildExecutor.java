@@ -7,7 +7,6 @@ import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildResult;
-import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Mirror;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.worker.BuildExecutor;
@@ -74,7 +73,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         this.runner = new BuildRunner(
                 config,
                 new CommitFetcher(mirror, fetchThreads, new Random(), fetchRetryTimeout),
-                new ChangeApplier(mirror),
+                mirror,
                 new WatchdogClient(buildThreads, config.timeout()),
                 IntStream.range(0, slotCount)
                         .mapToObj(index -> new Workspace(

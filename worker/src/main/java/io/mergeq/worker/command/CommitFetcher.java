@@ -1,11 +1,10 @@
 package io.mergeq.worker.command;
 
 import io.mergeq.core.BuildRequest;
-import io.mergeq.git.GitChange;
+import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,10 +38,8 @@ final class CommitFetcher {
      * passed. Returns the latest error in the last case.
      */
     Optional<String> fetchCommits(BuildRequest request, BuildControl control) throws InterruptedException {
-        List<String> commits = new ArrayList<>(List.of(Objects.requireNonNull(request.mainlineCommit())));
-        request.changes()
-                .forEach(change ->
-                        commits.add(GitChange.fromPayload(change.payload()).commit()));
+        List<String> commits =
+                ChangeApplier.listRequiredCommits(Objects.requireNonNull(request.mainlineCommit()), request.changes());
         long startNs = System.nanoTime();
         long backoffMs = INITIAL_BACKOFF_MS;
         while (!control.isStopRequested()) {

@@ -16,12 +16,12 @@ final class Workspace {
 
     private final Path directory;
     private final ProcessMarker marker;
-    private final Mirror mirror;
+    private final Checkout checkout;
 
     Workspace(Path directory, ProcessMarker marker, Mirror mirror) {
         this.directory = directory;
         this.marker = marker;
-        this.mirror = mirror;
+        this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
     }
 
     ProcessMarker getMarker() {
@@ -46,7 +46,7 @@ final class Workspace {
 
     /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
     void prepareBuild(String commit, String command, List<String> targets) throws IOException, InterruptedException {
-        new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror).resetTo(commit);
+        checkout.resetTo(commit);
         Checkout.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), command + "\n");

@@ -1,0 +1,86 @@
+package io.mergeq.git;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
+
+/** Writes and verifies files of the object database in {@code directory}, without starting git. */
+record ObjectFiles(Path directory) {
+    private static final Pattern LOOSE_OBJECT_PATH = Pattern.compile("[0-9a-f]{2}/[0-9a-f]{38}");
+    private static final int CHECKSUM_BYTES = 20;
+
+    /** Writes {@code object}, which starts with its header, and returns its id. Like git, it does not sync the file. */
+    String writeLooseObject(byte[] object) throws IOException {
+        String id = HexFormat.of().formatHex(createDigest().digest(object));
+        Path temporaryFile = Files.createTempFile(directory, "tmp_obj_", "");
+        try (OutputStream stream = new DeflaterOutputStream(Files.newOutputStream(temporaryFile))) {
+            stream.write(object);
+        }
+        Path subdirectory = Files.createDirectories(directory.resolve(id.substring(0, 2)));
+        Files.move(temporaryFile, subdirectory.resolve(id.substring(2)), StandardCopyOption.ATOMIC_MOVE);
+        return id;
+    }
+
+    /** Returns whether {@code file} is a loose object whose content does not hash to its name. */
+    boolean isDamagedLooseObject(Path file) throws IOException {
+        String path = directory.relativize(file).toString();
+        if (!LOOSE_OBJECT_PATH.matcher(path).matches()) {
+            return false;
+        }
+        MessageDigest digest = createDigest();
+        try (InputStream stream = new DigestInputStream(new InflaterInputStream(Files.newInputStream(file)), digest)) {
+            stream.transferTo(OutputStream.nullOutputStream());
+            return !HexFormat.of().formatHex(digest.digest()).equals(path.replace("/", ""));
+        } catch (EOFException | ZipException e) {
+            return true;
+        } catch (NoSuchFileException e) {
+            // A concurrent git gc has packed the object.
+            return false;
+        }
+    }
+
+    /** Returns whether {@code file} is a pack index without the non-zero checksum with which its pack ends. */
+    boolean isMismatchedPackIndex(Path file) throws IOException {
+        if (!file.toString().endsWith(".idx")) {
+            return false;
+        }
+        Path pack = Path.of(file.toString().replaceFirst("idx$", "pack"));
+        try {
+            byte[] checksum = readChecksum(pack, CHECKSUM_BYTES);
+            return Arrays.equals(checksum, new byte[CHECKSUM_BYTES])
+                    || !Arrays.equals(checksum, readChecksum(file, 2 * CHECKSUM_BYTES));
+        } catch (NoSuchFileException e) {
+            // A concurrent git gc has replaced the pack.
+            return false;
+        }
+    }
+
+    private static byte[] readChecksum(Path file, int offsetFromEnd) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            stream.skipNBytes(Files.size(file) - offsetFromEnd);
+            return stream.readNBytes(CHECKSUM_BYTES);
+        }
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-1");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must provide SHA-1", e);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.mergeq.git.landing;
+
+import io.mergeq.core.LandingIntent;
+import io.mergeq.git.CommitWriter;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
+import io.mergeq.git.Mirror;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Finds out whether a hook declined a landing for its commits, or declines every update of the branch.
+ *
+ * <p>It pushes a commit that changes nothing and repeats the author and message of the tip. The same atomic push creates
+ * two refs that cannot both exist, so the remote runs its hooks and then updates nothing.
+ */
+final class HookCheck {
+    private static final String CONFLICTING_REF = "refs/mergeq/hook-check";
+
+    /** Matches commit ids, request ids, counts and times, which differ between two refusals for one cause. */
+    private static final Pattern VARIABLE_WORD = Pattern.compile("\\b([0-9a-fA-F]{4,}|\\w*\\d\\w*)\\b");
+
+    private final Mirror mirror;
+
+    HookCheck(Mirror mirror) {
+        this.mirror = mirror;
+    }
+
+    /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
+    boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
+        List<String> tip = mirror.getGit()
+                .runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
+                .splitFields();
+        String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
+        String commit = new CommitWriter(mirror)
+                .writeCommit(tip.get(0), List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+        GitResult push = mirror.pushRefs(
+                List.of(
+                        "--atomic",
+                        commit + ":" + branchRef,
+                        commit + ":" + CONFLICTING_REF,
+                        commit + ":" + CONFLICTING_REF + "/conflict"),
+                IntentPusher.PUSH_TIMEOUT);
+        PushRefusal check = PushRefusal.fromPush(push, branchRef);
+        return check.isRejectedByRemote()
+                && !check.namesGeneralCause()
+                && !maskVariableWords(check).equals(maskVariableWords(refusal));
+    }
+
+    /** Omits the lines about mergeq's own refs, which differ between the two pushes. */
+    private static List<String> maskVariableWords(PushRefusal refusal) {
+        return refusal.listLines().stream()
+                .filter(line -> !line.contains("refs/mergeq/"))
+                .map(line -> VARIABLE_WORD.matcher(line).replaceAll("#"))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

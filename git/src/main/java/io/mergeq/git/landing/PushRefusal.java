@@ -1,0 +1,61 @@
+package io.mergeq.git.landing;
+
+import com.google.common.base.Ascii;
+import io.mergeq.git.GitResult;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Why {@code git push --porcelain} did not update a ref.
+ *
+ * @param status git's summary and reason for the ref, or its error output if it has none
+ * @param remoteLines what the remote and its hooks printed
+ */
+record PushRefusal(String status, List<String> remoteLines) {
+    private static final int MAX_MESSAGE_LENGTH = 2_000;
+    private static final String REMOTE_PREFIX = "remote: ";
+
+    /** A rate limit may decline one push and accept the next, so its message is the only evidence. */
+    private static final Pattern GENERAL_CAUSE = Pattern.compile(
+            "rate[ -]limit(ed|ing|s)?\\b(?![-./]\\w)|too many requests|try again later|retry later|temporarily"
+                    + "|protected branch|not allowed to push",
+            Pattern.CASE_INSENSITIVE);
+
+    static PushRefusal fromPush(GitResult push, String ref) {
+        return push.output()
+                .lines()
+                .filter(line -> line.contains(":" + ref + "\t"))
+                .findFirst()
+                .map(line -> new PushRefusal(line.substring(line.lastIndexOf('\t') + 1), readRemoteLines(push)))
+                .orElseGet(() -> new PushRefusal(push.errorOutput().strip(), List.of()));
+    }
+
+    boolean isRejectedByRemote() {
+        return status.startsWith("[remote rejected]");
+    }
+
+    boolean isDeclinedByHook() {
+        return isRejectedByRemote() && status.contains("declined");
+    }
+
+    boolean namesGeneralCause() {
+        return GENERAL_CAUSE.matcher(formatMessage()).find();
+    }
+
+    List<String> listLines() {
+        return Stream.concat(Stream.of(status), remoteLines.stream()).toList();
+    }
+
+    String formatMessage() {
+        return Ascii.truncate(String.join(" ", listLines()).strip(), MAX_MESSAGE_LENGTH, "");
+    }
+
+    private static List<String> readRemoteLines(GitResult push) {
+        return push.errorOutput()
+                .lines()
+                .filter(line -> line.startsWith(REMOTE_PREFIX))
+                .map(line -> line.substring(REMOTE_PREFIX.length()).strip())
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.core.BuildResult;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.testing.MirrorDamage;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DamagedRepositoryTest {
+    private final Path dataDirectory;
+    private final TestRemote remote;
+    private final String mainline;
+    private final GitChange change;
+    private ExecutorFixture worker;
+
+    DamagedRepositoryTest(@TempDir Path directory) throws IOException {
+        dataDirectory = directory.resolve("worker");
+        remote = new TestRemote(directory);
+        worker = startWorker();
+        worker.startBuild(remote.resolveRevision(TestRemote.MAINLINE)).awaitReport();
+        change = remote.createBranch("change", Map.of("a", "change\n"));
+        mainline = remote.pushToMainline(Map.of("b", "mainline\n"));
+        assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    @AfterEach
+    void stopWorker() {
+        worker.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY_OBJECTS", "TRUNCATED_PACKS", "ZEROED_FILES"})
+    void firstBuildAfterRestartPasses(MirrorDamage damage) throws IOException {
+        worker.close();
+        damage.damageMirror(dataDirectory.resolve("mirror.git"));
+        worker = startWorker();
+
+        assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    @Test
+    void missingBlobDoesNotCountAgainstChange() throws IOException {
+        worker.close();
+        String blob = remote.resolveRevision("main:b");
+        Files.delete(MirrorDamage.getLooseObjectFile(dataDirectory.resolve("mirror.git"), blob));
+        Files.delete(dataDirectory.resolve("builds/0/checkout/b"));
+        worker = startWorker();
+
+        assertThat(runBuild()).isEqualTo(BuildResult.CANCELLED);
+        assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    @Test
+    void restartReplacesFileWhoseMetadataSurvivedWithoutItsContent() throws IOException {
+        worker.close();
+        Path file = dataDirectory.resolve("builds/0/checkout/b");
+        Git git = new Git(file.getParent()).withVariable("GIT_DIR", "../git");
+        // A power loss keeps the ctime, which a test cannot set.
+        git.runCommand("config", "core.trustCtime", "false");
+        FileTime modificationTime = FileTime.fromMillis(1_000_000);
+        Files.setLastModifiedTime(file, modificationTime);
+        git.runCommand("update-index", "--refresh");
+        Files.write(file, new byte[(int) Files.size(file)]);
+        Files.setLastModifiedTime(file, modificationTime);
+        worker = startWorker();
+
+        assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    private BuildResult runBuild() {
+        return worker.startBuild(mainline, change).awaitReport().result();
+    }
+
+    private ExecutorFixture startWorker() throws IOException {
+        BuildConfig config = new BuildConfig(
+                remote.getUrl(), "grep change a && grep mainline b && git log -p", ExecutorFixture.LONG_DURATION);
+        return new ExecutorFixture(dataDirectory, config, ExecutorFixture.LONG_DURATION);
+    }
+}
