@@ -1,6 +1,10 @@
 package io.mergeq.benchmarks.cluster;
 
 import io.mergeq.api.QueueSummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -19,6 +23,14 @@ record LoadResult(
         QueueSummary finalQueue,
         List<String> coordinatorUsage,
         long workerResidentMib) {
+
+    void writeSamples(Path file) throws IOException {
+        List<String> rows = new ArrayList<>(List.of("measure,started_at_ms,duration_ms"));
+        rows.addAll(acknowledgement.formatRows("acknowledgement"));
+        rows.addAll(dispatch.formatRows("dispatch"));
+        rows.addAll(landing.formatRows("landing"));
+        Files.write(file, rows);
+    }
 
     void print() {
         System.out.println(

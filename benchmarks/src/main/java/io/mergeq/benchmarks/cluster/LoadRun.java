@@ -86,14 +86,14 @@ final class LoadRun {
             if (event instanceof LogEvent.BuildFinished finished) {
                 resultAtMs = times.stoppedAtMs().get(finished.build());
             } else if (event instanceof LogEvent.ChangeLanded && resultAtMs != null) {
-                landing.addSample((double) (received.receivedAtMs() - resultAtMs));
+                landing.addSample(resultAtMs, (double) (received.receivedAtMs() - resultAtMs));
             } else if (!(event instanceof LogEvent.BuildCancelRequested)) {
                 resultAtMs = null;
             }
             if (event instanceof LogEvent.BuildFunded funded
                     && times.startedAtMs().containsKey(funded.build())) {
-                dispatch.addSample(times.startedAtMs().get(funded.build())
-                        - received.entry().timeS() * 1000);
+                long fundedAtMs = Math.round(received.entry().timeS() * 1000);
+                dispatch.addSample(fundedAtMs, (double) (times.startedAtMs().get(funded.build()) - fundedAtMs));
             }
         }
     }
