@@ -43,11 +43,6 @@ public final class Build {
         return Arrays.binarySearch(includedSequences, dependency.getSequence()) >= 0;
     }
 
-    /** Returns the unresolved dependencies of the head that the build's tree holds, in queue order. */
-    public List<PendingChange> getIncludedDependencies() {
-        return head.getDependencies().stream().filter(this::includesDependency).toList();
-    }
-
     /** Returns whether a pass of this build lands its head if its remaining assumptions hold. */
     public boolean isEligibleForLanding() {
         return getKind() != BuildKind.PROBE
@@ -55,7 +50,7 @@ public final class Build {
                 && record.cancelReason() != CancelReason.INVALIDATED;
     }
 
-    /** Returns whether {@link #getIncludedDependencies} equals {@code expected}, a subsequence of the head's dependencies. */
+    /** Returns whether the build's tree holds exactly {@code expected}, a subsequence of the head's dependencies. */
     boolean includesExactly(List<PendingChange> expected) {
         int matchedCount = 0;
         for (PendingChange dependency : head.dependencies) {

@@ -84,6 +84,7 @@ final class BuildManager {
                 state.mainline.commit);
         Build build = new Build(head, included, new BuildRecord(spec, null, null, List.of()));
         head.addBuild(build);
+        state.graph.omissions.addBuild(build);
         state.ledger.chargeSlot(build);
         state.events.add(new QueueEvent.BuildFunded(spec));
         return build;
@@ -102,6 +103,7 @@ final class BuildManager {
         if (build.getRecord().state() == BuildState.RUNNING) {
             build.getHead().removeBuild(build);
             build.recordCancelRequest(reason);
+            state.ledger.recordCancelRequest(build);
             build.getHead().addBuild(build);
             state.events.add(new QueueEvent.BuildCancelRequested(build.getSpec(), reason));
         }

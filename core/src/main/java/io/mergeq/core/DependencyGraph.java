@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The pending changes, and an edge from each to every earlier one that shares a target with it. */
 final class DependencyGraph {
+    final OmissionIndex omissions = new OmissionIndex();
+
     private final Map<ChangeId, PendingChange> changes = new LinkedHashMap<>();
     private final Map<String, List<PendingChange>> changesByTarget = new HashMap<>();
 
@@ -43,21 +45,25 @@ final class DependencyGraph {
         changes.put(spec.id(), change);
     }
 
-    /** Removes {@code change} and all its edges. */
+    /**
+     * Removes {@code change} and all its edges. The lists are searched linearly: that reads no element's memory, whereas a
+     * binary search has a cache miss at every step, and the removal takes linear time anyway.
+     */
     void removeChange(PendingChange change) {
         changes.remove(change.getId());
+        omissions.removeChange(change);
         for (String target : change.getSpec().targets()) {
             List<PendingChange> affectingChanges = Objects.requireNonNull(changesByTarget.get(target));
-            removeFromSortedList(affectingChanges, change);
+            affectingChanges.remove(change);
             if (affectingChanges.isEmpty()) {
                 changesByTarget.remove(target);
             }
         }
         for (PendingChange dependency : change.dependencies) {
-            removeFromSortedList(dependency.dependents, change);
+            dependency.dependents.remove(dependency.dependents.lastIndexOf(change));
         }
         for (PendingChange dependent : change.dependents) {
-            removeFromSortedList(dependent.dependencies, change);
+            dependent.dependencies.remove(change);
             if (dependent.pendingParent == change) {
                 dependent.pendingParent = null;
             }
@@ -78,9 +84,5 @@ final class DependencyGraph {
             conflicts.addAll(changesByTarget.getOrDefault(target, List.of()));
         }
         return conflicts;
-    }
-
-    private static void removeFromSortedList(List<PendingChange> sortedChanges, PendingChange change) {
-        sortedChanges.remove(Collections.binarySearch(sortedChanges, change, PendingChange.QUEUE_ORDER));
     }
 }

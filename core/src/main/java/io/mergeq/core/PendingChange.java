@@ -20,6 +20,10 @@ public final class PendingChange {
 
     final List<PendingChange> dependencies = new ArrayList<>();
     final List<PendingChange> dependents = new ArrayList<>();
+
+    /** The dependents with a path that omits this change. {@link OmissionIndex} maintains it and {@link #probed}. */
+    final List<PendingChange> omittingDependents = new ArrayList<>();
+
     final List<Build> runningBuilds = new ArrayList<>();
     final List<Build> cancellingBuilds = new ArrayList<>();
     final List<Build> conclusiveBuilds = new ArrayList<>();
@@ -33,6 +37,7 @@ public final class PendingChange {
 
     int fundedBuildCount;
     boolean urgent;
+    boolean probed;
 
     /** Whether the change is outside the graph: final or held. */
     boolean resolved;

@@ -3,6 +3,7 @@ package io.mergeq.core;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,8 @@ public final class SlotLedger {
     private final Map<SessionId, SessionSlots> sessions = new LinkedHashMap<>();
     private final NavigableSet<SessionSlots> availableSessions = new TreeSet<>(MOST_FREE_FIRST);
     private final NavigableSet<String> drainedWorkers = new TreeSet<>();
+    private final Map<BuildKind, Integer> runningCountsByKind = new EnumMap<>(BuildKind.class);
+    private final Map<BuildKind, Integer> cancellingCountsByKind = new EnumMap<>(BuildKind.class);
     private long availableSlotCount;
     private int budget;
 
@@ -52,6 +55,19 @@ public final class SlotLedger {
     /** Returns the running and cancelling builds in funding order. */
     public Collection<Build> getChargedBuilds() {
         return Collections.unmodifiableCollection(chargedBuilds.values());
+    }
+
+    /** Returns the number of charged builds of {@code kind} that are in {@code state}, in constant time. */
+    public int countBuilds(BuildKind kind, BuildState state) {
+        return switch (state) {
+            case RUNNING -> runningCountsByKind.getOrDefault(kind, 0);
+            case CANCELLING -> cancellingCountsByKind.getOrDefault(kind, 0);
+            case FINISHED -> 0;
+        };
+    }
+
+    public int countRunningBuilds() {
+        return runningCountsByKind.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     public @Nullable Build findChargedBuild(BuildId id) {
@@ -120,14 +136,26 @@ public final class SlotLedger {
 
     void chargeSlot(Build build) {
         chargedBuilds.put(build.getId(), build);
+        getCountsByKind(build).merge(build.getKind(), 1, Integer::sum);
         SessionSlots slots = getSessionSlots(build);
         updateSession(slots, () -> slots.builds.add(build));
     }
 
+    /** Counts {@code build}, which was running, as cancelling. */
+    void recordCancelRequest(Build build) {
+        runningCountsByKind.merge(build.getKind(), -1, Integer::sum);
+        cancellingCountsByKind.merge(build.getKind(), 1, Integer::sum);
+    }
+
     void releaseSlot(Build build) {
+        getCountsByKind(build).merge(build.getKind(), -1, Integer::sum);
         chargedBuilds.remove(build.getId());
         SessionSlots slots = getSessionSlots(build);
         updateSession(slots, () -> slots.builds.remove(build));
+    }
+
+    private Map<BuildKind, Integer> getCountsByKind(Build build) {
+        return build.getRecord().cancelReason() == null ? runningCountsByKind : cancellingCountsByKind;
     }
 
     private SessionSlots getSessionSlots(Build build) {

@@ -97,7 +97,9 @@ final class SnapshotConverter {
             List<PendingChange> included = change.dependencies.stream()
                     .filter(dependency -> includedIds.contains(dependency.getId()))
                     .toList();
-            change.addBuild(new Build(change, included, record));
+            Build build = new Build(change, included, record);
+            change.addBuild(build);
+            state.graph.omissions.addBuild(build);
         }
         return change;
     }

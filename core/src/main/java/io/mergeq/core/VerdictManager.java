@@ -76,11 +76,14 @@ final class VerdictManager {
                 change.getBuildRecords());
         // The outcome records the cancel requests, but its event precedes theirs because it causes them.
         state.events.add(eventIndex, new QueueEvent.ChangeResolved(outcome));
+        for (PendingChange head :
+                outcome.isLanded() ? state.graph.omissions.pollContradictedHeads(change) : change.dependents) {
+            builds.refuteBuilds(head, change, outcome.isLanded());
+        }
         for (PendingChange dependent : change.dependents) {
-            builds.refuteBuilds(dependent, change, outcome.isLanded());
             if (dependent.pendingParent == change && !outcome.isLanded()) {
                 scheduleOrphanFailure(dependent);
-            } else if (!dependent.conclusiveBuilds.isEmpty()) {
+            } else if (VerdictRules.canBeDecidedByNextOutcome(dependent)) {
                 scheduleEvaluation(dependent);
             }
         }

@@ -101,6 +101,11 @@ public final class VerdictRules {
         return null;
     }
 
+    /** Returns whether a verdict of {@code change} can become due when one more of its dependencies is final. */
+    static boolean canBeDecidedByNextOutcome(PendingChange change) {
+        return change.conclusiveBuilds.size() >= (change.dependencies.size() == 1 ? 1 : MAX_MATCHING_FAILURES);
+    }
+
     static boolean hasReachedFailureLimit(PendingChange change) {
         List<Build> builds = change.conclusiveBuilds;
         if (builds.size() < MAX_MATCHING_FAILURES) {

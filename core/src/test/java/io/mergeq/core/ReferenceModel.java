@@ -70,6 +70,13 @@ final class ReferenceModel {
         SlotLedger ledger = queue.getLedger();
         assertThat(ledger.getChargedBuilds().stream().map(Build::getId).collect(Collectors.toSet()))
                 .isEqualTo(chargedBuilds);
+        assertThat(ledger.countRunningBuilds()).isEqualTo(runningBuilds.size());
+        for (BuildKind kind : BuildKind.values()) {
+            assertThat(ledger.countBuilds(kind, BuildState.CANCELLING))
+                    .isEqualTo(chargedBuilds.stream()
+                            .filter(id -> builds.get(id).spec().kind() == kind && !runningBuilds.contains(id))
+                            .count());
+        }
         long workerSlotCount = 0;
         for (WorkerSession session : ledger.getSessions()) {
             long freeCount = session.slotCount()

@@ -4,7 +4,6 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.BuildState;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
@@ -36,9 +35,7 @@ record QueueRoutes(QueueService service) {
     private QueueSummary summarizeQueue(QueueView queue) {
         SlotLedger ledger = queue.getLedger();
         List<WorkerSession> sessions = ledger.getSessions();
-        int runningCount = (int) ledger.getChargedBuilds().stream()
-                .filter(build -> build.getRecord().state() == BuildState.RUNNING)
-                .count();
+        int runningCount = ledger.countRunningBuilds();
         return new QueueSummary(
                 queue.getTimeMs(),
                 queue.getPendingAndHeldChanges().size(),

@@ -105,7 +105,7 @@ final class StateMetrics {
                 addSeries(
                         "mergeq.builds",
                         "Builds that hold slots",
-                        queue -> countBuilds(queue, kind, state),
+                        queue -> queue.getLedger().countBuilds(kind, state),
                         "kind",
                         ApiJson.formatEnum(kind),
                         "state",
@@ -157,12 +157,5 @@ final class StateMetrics {
                                 .mapToLong(PendingChange::getAcceptedAtMs)
                                 .reduce(nowMs, Math::min))
                 / 1000.0;
-    }
-
-    private static long countBuilds(QueueView queue, BuildKind kind, BuildState state) {
-        return queue.getLedger().getChargedBuilds().stream()
-                .filter(build ->
-                        build.getSpec().kind() == kind && build.getRecord().state() == state)
-                .count();
     }
 }
