@@ -29,18 +29,12 @@ final class EventTable {
         this.retainedEventCount = retainedEventCount;
     }
 
-    long getFirstSequence() {
+    private long getFirstSequence() {
         return computeFirstSequence(lastSequence);
     }
 
-    long getLastSequence() {
-        return lastSequence;
-    }
-
     void appendEvents(Transition transition) {
-        if (transition.events().isEmpty()) {
-            return;
-        }
+
         long sequence = lastSequence;
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
         for (QueueEvent event : transition.events()) {
@@ -116,7 +110,7 @@ final class EventTable {
         lastSequence = eventCount;
     }
 
-    private long computeFirstSequence(long eventCount) {
+    long computeFirstSequence(long eventCount) {
         return Math.max(1, eventCount - retainedEventCount + 1);
     }
 

@@ -22,10 +22,6 @@ final class FinalChangeTable {
         this.store = store;
     }
 
-    long getChangeCount() {
-        return changeCount;
-    }
-
     void addChange(FinalChange change) {
         long index = changeCount;
         byte[] changeKey = HistoryKeys.CHANGES.createKey(index);

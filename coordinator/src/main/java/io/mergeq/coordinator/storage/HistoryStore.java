@@ -14,33 +14,36 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The final changes and the event log over one {@link KeyValueStore}. Reads, appends and checkpoints share a lock and
- * never wait for each other; only restoring and closing take it exclusively.
+ * The final changes and the event log over one {@link KeyValueStore}. Reads, appends and checkpoints share a lock;
+ * only restoring and closing take it exclusively.
  */
 final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable {
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final KeyValueStore store;
     private final FinalChangeTable changes;
     private final EventTable events;
+    private final HistoryBuffer buffer;
     private boolean open = true;
 
-    HistoryStore(KeyValueStore store, long retainedEventCount) {
+    HistoryStore(KeyValueStore store, long retainedEventCount, int bufferCapacity) {
         this.store = store;
         this.changes = new FinalChangeTable(store);
         this.events = new EventTable(store, changes, retainedEventCount);
+        this.buffer = new HistoryBuffer(changes, events, bufferCapacity);
     }
 
     @Override
     public @Nullable FinalChange findChange(ChangeId id) {
         try (Access unused = acquireSharedAccess()) {
-            return changes.findChange(id);
+            FinalChange change = buffer.findChange(id);
+            return change != null ? change : changes.findChange(id);
         }
     }
 
     @Override
     public void addChange(FinalChange change) {
         try (Access unused = acquireSharedAccess()) {
-            changes.addChange(change);
+            buffer.addChange(change);
         }
     }
 
@@ -48,6 +51,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     public Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit) {
         requireAtLeast("limit", limit, 1);
         try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
             return changes.listChanges(filter, cursor == null ? Long.MAX_VALUE : cursor, limit);
         }
     }
@@ -56,6 +60,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     public List<ChangeOutcome> getRecentOutcomes(int count) {
         requireAtLeast("count", count, 0);
         try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
             return changes.getRecentOutcomes(count);
         }
     }
@@ -65,41 +70,52 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         requireAtLeast("afterSequence", afterSequence, 0);
         requireAtLeast("limit", limit, 1);
         try (Access unused = acquireSharedAccess()) {
-            return events.readEvents(afterSequence, limit);
+            int count = (int) Math.max(0, Math.min(limit, getLastEventSequence() - afterSequence));
+            List<LoggedEvent> bufferedEvents = buffer.findEvents(afterSequence, count);
+            if (bufferedEvents != null && afterSequence >= getFirstEventSequence() - 1) {
+                return bufferedEvents;
+            }
+            buffer.flushWrites();
+            return events.readEvents(afterSequence, count);
         }
     }
 
     @Override
     public long getFirstEventSequence() {
-        return events.getFirstSequence();
+        return events.computeFirstSequence(getLastEventSequence());
     }
 
     @Override
     public long getLastEventSequence() {
-        return events.getLastSequence();
+        return getPosition().eventCount();
     }
 
     @Override
     public Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit) {
         requireAtLeast("limit", limit, 1);
         try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
             return events.listControlEvents(cursor == null ? Long.MAX_VALUE : cursor, limit);
         }
     }
 
     void appendEvents(Transition transition) {
+        if (transition.events().isEmpty()) {
+            return;
+        }
         try (Access unused = acquireSharedAccess()) {
-            events.appendEvents(transition);
+            buffer.appendEvents(transition);
         }
     }
 
     HistoryPosition getPosition() {
-        return new HistoryPosition(changes.getChangeCount(), events.getLastSequence());
+        return buffer.getPosition();
     }
 
     /** Saves a checkpoint that holds the history at {@code position}, and possibly later rows. */
     List<Path> saveCheckpoint(Path directory, HistoryPosition position) throws IOException {
         try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
             events.deleteExpiredEvents(position.eventCount());
             List<Path> files = store.saveCheckpoint(directory);
             // A concurrent checkpoint of a later position deletes more events.
@@ -112,9 +128,11 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     void restoreCheckpoint(List<Path> files, HistoryPosition position) throws IOException {
         try (Access unused = acquireAccess(lock.writeLock())) {
             open = false;
+            buffer.discardItems();
             store.restoreCheckpoint(files);
             changes.truncateTable(position.finalChangeCount());
             events.truncateTable(position.eventCount());
+            buffer.resetPosition(position);
             open = true;
         }
     }
@@ -124,6 +142,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         lock.writeLock().lock();
         try {
             open = false;
+            buffer.close();
             store.close();
         } finally {
             lock.writeLock().unlock();

@@ -33,12 +33,19 @@ import org.jspecify.annotations.Nullable;
  * apply, expose or save the queue, and the node must stop.
  */
 public final class QueueStore implements AutoCloseable {
+    private static final int HISTORY_BUFFER_CAPACITY = 4_096;
+
     private final HistoryStore history;
     private QueueStateMachine stateMachine;
     private @Nullable Throwable failure;
 
+    /** Creates a store that writes each history row while it applies the entry. */
     QueueStore(KeyValueStore store, long retainedEventCount) {
-        this.history = new HistoryStore(store, retainedEventCount);
+        this(store, retainedEventCount, 0);
+    }
+
+    QueueStore(KeyValueStore store, long retainedEventCount, int bufferCapacity) {
+        this.history = new HistoryStore(store, retainedEventCount, bufferCapacity);
         this.stateMachine = new QueueStateMachine(history);
     }
 
@@ -50,7 +57,10 @@ public final class QueueStore implements AutoCloseable {
     /** Creates a store whose history is in {@code workingDirectory}, on the same file system as its snapshots. */
     public static QueueStore openOnDisk(Path workingDirectory) {
         try {
-            return new QueueStore(new RocksDbKeyValueStore(workingDirectory), HistoryReader.RETAINED_EVENT_COUNT);
+            return new QueueStore(
+                    new RocksDbKeyValueStore(workingDirectory),
+                    HistoryReader.RETAINED_EVENT_COUNT,
+                    HISTORY_BUFFER_CAPACITY);
         } catch (IOException exception) {
             throw new StorageException("cannot open the history in " + workingDirectory, exception);
         }

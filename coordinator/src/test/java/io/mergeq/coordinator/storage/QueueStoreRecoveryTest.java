@@ -109,15 +109,7 @@ class QueueStoreRecoveryTest {
     @Test
     void writeFailureStopsTheStore() {
         AtomicBoolean diskFull = new AtomicBoolean();
-        KeyValueStore delegate = new InMemoryKeyValueStore();
-        KeyValueStore failingStore = (KeyValueStore) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {KeyValueStore.class}, (proxy, method, arguments) -> {
-                    if (diskFull.get() && method.getName().equals("putRows")) {
-                        throw new StorageException("no space left on device");
-                    }
-                    return method.invoke(delegate, arguments);
-                });
-        try (QueueStore store = new QueueStore(failingStore, 100)) {
+        try (QueueStore store = new QueueStore(createFailingStore(diskFull), 100)) {
             SampleLog.applyEntries(store, ENTRIES.subList(0, 4));
             diskFull.set(true);
             assertThatThrownBy(() -> SampleLog.applyEntries(store, ENTRIES.subList(4, 5)))
@@ -129,6 +121,51 @@ class QueueStoreRecoveryTest {
             assertThatThrownBy(store::prepareSnapshot).isInstanceOf(StorageException.class);
             assertThatThrownBy(store::getView).isInstanceOf(StorageException.class);
         }
+    }
+
+    @Test
+    void delayedWriteFailureStopsTheStoreAndFailsItsSnapshots() {
+        AtomicBoolean diskFull = new AtomicBoolean(true);
+        try (QueueStore store = new QueueStore(createFailingStore(diskFull), 100, 4_096)) {
+            SampleLog.applyEntries(store, ENTRIES.subList(0, 4));
+            PreparedSnapshot snapshot = store.prepareSnapshot();
+            assertThatThrownBy(() -> snapshot.writeTo(directory.resolve("first")))
+                    .hasMessage("no space left on device");
+            diskFull.set(false);
+
+            assertThatThrownBy(() -> snapshot.writeTo(directory.resolve("second")))
+                    .hasMessage("no space left on device");
+            assertThatThrownBy(() -> SampleLog.applyEntries(store, ENTRIES.subList(4, 5)))
+                    .hasMessage("no space left on device");
+            assertThatThrownBy(store::getView).isInstanceOf(StorageException.class);
+        }
+    }
+
+    @Test
+    void bufferedHistoryEqualsUnbufferedHistoryAfterEveryEntry() throws CursorExpiredException {
+        try (QueueStore buffered = new QueueStore(new InMemoryKeyValueStore(), 100, 64);
+                QueueStore unbuffered = new QueueStore(new InMemoryKeyValueStore(), 100)) {
+            for (LogEntry entry : SampleLog.createEntries(100)) {
+                long cursor = buffered.getHistory().getLastEventSequence();
+                assertThat(SampleLog.applyEntries(buffered, List.of(entry)))
+                        .isEqualTo(SampleLog.applyEntries(unbuffered, List.of(entry)));
+
+                assertThat(buffered.getHistory().readEvents(cursor, 100))
+                        .isEqualTo(unbuffered.getHistory().readEvents(cursor, 100));
+                assertThat(HistoryContent.readContent(buffered)).isEqualTo(HistoryContent.readContent(unbuffered));
+            }
+        }
+    }
+
+    private KeyValueStore createFailingStore(AtomicBoolean diskFull) {
+        KeyValueStore delegate = new InMemoryKeyValueStore();
+        return (KeyValueStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {KeyValueStore.class}, (proxy, method, arguments) -> {
+                    if (diskFull.get() && method.getName().equals("putRows")) {
+                        throw new StorageException("no space left on device");
+                    }
+                    return method.invoke(delegate, arguments);
+                });
     }
 
     private void assertLoadOrReadFails(StoreBackend backend, Path file) throws IOException {

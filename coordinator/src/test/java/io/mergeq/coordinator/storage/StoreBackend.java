@@ -15,6 +15,7 @@ enum StoreBackend {
     QueueStore openStore(Path directory, long retainedEventCount) throws IOException {
         KeyValueStore store =
                 this == IN_MEMORY ? new InMemoryKeyValueStore() : new RocksDbKeyValueStore(directory.resolve("store"));
-        return new QueueStore(store, retainedEventCount);
+        // With a small buffer, reads find unwritten, buffered and evicted items.
+        return new QueueStore(store, retainedEventCount, this == IN_MEMORY ? 0 : 2);
     }
 }

@@ -1,0 +1,166 @@
+package io.mergeq.coordinator.storage;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.FinalChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the newest final changes and events on the heap, and writes their rows on the thread {@code mergeq-history}. A
+ * transition that lands hundreds of changes then neither encodes them nor makes its readers decode them. The delay
+ * risks no data, because only checkpoints of the tables are durable, and the caller flushes before each.
+ *
+ * <p>One thread adds; any thread reads and flushes. An item leaves the heap only after its rows are written. After a write
+ * has failed, adding and flushing throw its exception.
+ */
+final class HistoryBuffer implements AutoCloseable {
+    private static final int FLUSHES_PER_CAPACITY = 32;
+
+    private final FinalChangeTable changeTable;
+    private final EventTable eventTable;
+    private final int capacity;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+            .setNameFormat("mergeq-history")
+            .setDaemon(true)
+            .build());
+    private final Map<ChangeId, FinalChange> changesById = new ConcurrentHashMap<>();
+    private final Map<Long, LoggedEvent> eventsBySequence = new ConcurrentHashMap<>();
+    private final Queue<Runnable> pendingWrites = new LinkedBlockingQueue<>();
+
+    /** The written changes that are still on the heap, oldest first. Guarded by {@code this}. */
+    private final Queue<ChangeId> writtenIds = new ArrayDeque<>();
+
+    private volatile HistoryPosition position = new HistoryPosition(0, 0);
+    private volatile @Nullable Throwable failure;
+    private int writesSinceFlushRequest;
+
+    /**
+     * Creates a buffer that delays at most {@code capacity} writes, and retains as many written changes and events. With
+     * a {@code capacity} of 0, the adding thread writes at once and no thread is started.
+     */
+    HistoryBuffer(FinalChangeTable changeTable, EventTable eventTable, int capacity) {
+        this.changeTable = changeTable;
+        this.eventTable = eventTable;
+        this.capacity = capacity;
+    }
+
+    /** Returns the length of the history, including the unwritten items. */
+    HistoryPosition getPosition() {
+        return position;
+    }
+
+    void addChange(FinalChange change) {
+        ChangeId id = change.outcome().spec().id();
+        changesById.put(id, change);
+        addWrite(() -> {
+            changeTable.addChange(change);
+            writtenIds.add(id);
+            if (writtenIds.size() > capacity) {
+                changesById.remove(writtenIds.remove());
+            }
+        });
+        HistoryPosition previous = position;
+        position = new HistoryPosition(previous.finalChangeCount() + 1, previous.eventCount());
+    }
+
+    void appendEvents(Transition transition) {
+        HistoryPosition previous = position;
+        long sequence = previous.eventCount();
+        for (QueueEvent event : transition.events()) {
+            sequence++;
+            eventsBySequence.put(sequence, new LoggedEvent(sequence, transition.timeMs(), event));
+        }
+        addWrite(() -> {
+            eventTable.appendEvents(transition);
+            for (int offset = 1; offset <= transition.events().size(); offset++) {
+                eventsBySequence.remove(previous.eventCount() + offset - capacity);
+            }
+        });
+        position = new HistoryPosition(previous.finalChangeCount(), sequence);
+    }
+
+    /** Returns the change, or null if it is in the table or not final. */
+    @Nullable
+    FinalChange findChange(ChangeId id) {
+        return changesById.get(id);
+    }
+
+    /** Returns the {@code count} events that follow {@code afterSequence}, or null unless all are on the heap. */
+    @Nullable
+    List<LoggedEvent> findEvents(long afterSequence, int count) {
+        List<LoggedEvent> events = new ArrayList<>();
+        for (int offset = 1; offset <= count; offset++) {
+            LoggedEvent event = eventsBySequence.get(afterSequence + offset);
+            if (event == null) {
+                return null;
+            }
+            events.add(event);
+        }
+        return events;
+    }
+
+    /** Returns once the tables hold every item that was added before the call. */
+    void flushWrites() {
+        runPendingWrites();
+        throwIfFailed();
+    }
+
+    /** Drops every item, and waits for a write in progress. No item may be added during the call. */
+    synchronized void discardItems() {
+        pendingWrites.clear();
+        writtenIds.clear();
+        changesById.clear();
+        eventsBySequence.clear();
+    }
+
+    /** Continues after the tables were restored to {@code restoredPosition}. */
+    void resetPosition(HistoryPosition restoredPosition) {
+        position = restoredPosition;
+    }
+
+    @Override
+    public void close() {
+        discardItems();
+        executor.shutdown();
+    }
+
+    private void addWrite(Runnable write) {
+        pendingWrites.add(write);
+        if (pendingWrites.size() > capacity) {
+            runPendingWrites();
+        } else if (++writesSinceFlushRequest > capacity / FLUSHES_PER_CAPACITY) {
+            writesSinceFlushRequest = 0;
+            executor.execute(this::runPendingWrites);
+        }
+        throwIfFailed();
+    }
+
+    private synchronized void runPendingWrites() {
+        try {
+            for (int count = pendingWrites.size(); count > 0 && failure == null; count--) {
+                pendingWrites.remove().run();
+            }
+        } catch (RuntimeException | Error exception) {
+            failure = exception;
+        }
+    }
+
+    private void throwIfFailed() {
+        Throwable cause = failure;
+        if (cause != null) {
+            Throwables.throwIfUnchecked(cause);
+        }
+    }
+}
