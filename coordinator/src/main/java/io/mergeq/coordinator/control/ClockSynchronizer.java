@@ -3,6 +3,7 @@ package io.mergeq.coordinator.control;
 import io.mergeq.protocol.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** Raises a new leader's {@link QueueClock} to the latest time that a majority of the wall clocks have reached. */
@@ -12,13 +13,21 @@ final class ClockSynchronizer {
     private static final long MAX_CLOCK_DIFFERENCE_MS = 1_000;
     private static final long REMAINING_PEERS_TIMEOUT_MS = 1_000;
 
+    /** A peer's time is old by up to the round trip, which takes tens of milliseconds in a JVM's first call. */
+    private static final long MAX_ACCURATE_ROUND_TRIP_MS = 2;
+
+    private static final int MAX_SAMPLE_COUNT = 10;
+    private static final long SAMPLE_INTERVAL_MS = 500;
+
     private final EventLoop loop;
     private final QueueClock clock;
     private final List<PeerService> peers;
     private final Runnable onSynchronized;
 
-    /** Each known wall time minus the local monotonic time, in descending order. */
-    private final List<Long> offsetsMs = new ArrayList<>();
+    /** Each peer's wall time minus the local monotonic time. Every sample is a lower bound, so the largest is kept. */
+    private final IdentityHashMap<PeerService, Long> peerOffsetsMs = new IdentityHashMap<>();
+
+    private long localOffsetMs;
 
     private boolean stopped;
     private boolean reported;
@@ -35,24 +44,37 @@ final class ClockSynchronizer {
     }
 
     void start() {
-        recordWallTime(clock.getWallTimeMs());
-        peers.forEach(peer -> pollPeer(peer, MIN_RETRY_DELAY_MS));
+        localOffsetMs = clock.getWallTimeMs() - loop.getNowMs();
+        updateClock();
+        peers.forEach(peer -> pollPeer(peer, MAX_SAMPLE_COUNT, MIN_RETRY_DELAY_MS));
     }
 
     void stop() {
         stopped = true;
     }
 
-    private void pollPeer(PeerService peer, long retryDelayMs) {
-        if (!stopped) {
-            Runnable retry = () -> pollPeer(peer, Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS));
-            loop.handleCompletion(
-                    peer.readWallTime(), this::recordWallTime, error -> loop.scheduleTask(retryDelayMs, retry));
+    private void pollPeer(PeerService peer, int remainingSampleCount, long retryDelayMs) {
+        if (stopped) {
+            return;
         }
+        long sentAtMs = loop.getNowMs();
+        Runnable retry = () -> pollPeer(peer, remainingSampleCount, Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS));
+        loop.handleCompletion(
+                peer.readWallTime(),
+                wallTimeMs -> {
+                    peerOffsetsMs.merge(peer, wallTimeMs - loop.getNowMs(), Math::max);
+                    if (loop.getNowMs() - sentAtMs > MAX_ACCURATE_ROUND_TRIP_MS && remainingSampleCount > 1) {
+                        loop.scheduleTask(
+                                SAMPLE_INTERVAL_MS, () -> pollPeer(peer, remainingSampleCount - 1, MIN_RETRY_DELAY_MS));
+                    }
+                    updateClock();
+                },
+                error -> loop.scheduleTask(retryDelayMs, retry));
     }
 
-    private void recordWallTime(long wallTimeMs) {
-        offsetsMs.add(wallTimeMs - loop.getNowMs());
+    private void updateClock() {
+        List<Long> offsetsMs = new ArrayList<>(peerOffsetsMs.values());
+        offsetsMs.add(localOffsetMs);
         offsetsMs.sort(Comparator.reverseOrder());
         int majorityCount = (peers.size() + 1) / 2 + 1;
         if (stopped || offsetsMs.size() < majorityCount) {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ClockSynchronizerTest {
@@ -44,18 +45,32 @@ class ClockSynchronizerTest {
         assertThat(synchronizedTimesMs).hasSize(1);
     }
 
+    @Test
+    void slowFirstAnswerLeavesNoLag() {
+        CompletableFuture<Long> firstAnswer = new CompletableFuture<>();
+        PeerService peer = createPeer(() -> firstAnswer.isDone()
+                ? CompletableFuture.completedFuture(CORRECT_TIME_MS + loop.getNowMs())
+                : firstAnswer);
+        new ClockSynchronizer(loop, clock, List.of(peer, createPeer(() -> lastPeerTime)), () -> {}).start();
+        loop.advanceTime(30);
+        firstAnswer.complete(CORRECT_TIME_MS);
+        loop.advanceTime(1_000);
+
+        assertThat(clock.getNowMs()).isEqualTo(CORRECT_TIME_MS + loop.getNowMs());
+    }
+
     private void startSynchronizer(long firstPeerTimeMs) {
-        List<PeerService> peers =
-                List.of(createPeer(CompletableFuture.completedFuture(firstPeerTimeMs)), createPeer(lastPeerTime));
+        List<PeerService> peers = List.of(
+                createPeer(() -> CompletableFuture.completedFuture(firstPeerTimeMs)), createPeer(() -> lastPeerTime));
         new ClockSynchronizer(loop, clock, peers, () -> synchronizedTimesMs.add(clock.getNowMs())).start();
         loop.advanceTime(0);
     }
 
     /** Returns a peer that answers every call with {@code wallTimeMs}. */
-    private static PeerService createPeer(CompletableFuture<Long> wallTimeMs) {
+    private static PeerService createPeer(Supplier<CompletableFuture<Long>> wallTimeMs) {
         return (PeerService) Proxy.newProxyInstance(
                 PeerService.class.getClassLoader(),
                 new Class<?>[] {PeerService.class},
-                (proxy, method, arguments) -> wallTimeMs);
+                (proxy, method, arguments) -> wallTimeMs.get());
     }
 }
