@@ -16,12 +16,14 @@ import io.mergeq.git.GitChange;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +39,14 @@ final class BuildDispatcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(BuildDispatcher.class);
 
     private final EventLoop loop;
+
+    private record Attachment(SessionId session, StartRetries retries) {}
+
     private final QueueStore store;
     private final CommandExecutor commands;
     private final Set<BuildId> oversizedBuilds = new HashSet<>();
     private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
-    private final Map<WorkerStream, SessionId> sessionsByStream = new HashMap<>();
+    private final Map<WorkerStream, Attachment> attachmentsByStream = new HashMap<>();
 
     BuildDispatcher(EventLoop loop, QueueStore store, CommandExecutor commands) {
         this.loop = loop;
@@ -50,15 +55,17 @@ final class BuildDispatcher {
     }
 
     void attachStream(SessionId session, WorkerStream stream) {
-        detachStream(stream);
-        sessionsByStream.put(stream, session);
+        if (findAttachment(stream, session) == null) {
+            detachStream(stream);
+            attachmentsByStream.put(stream, new Attachment(session, new StartRetries()));
+        }
         streamsBySession.put(session, stream);
     }
 
     void detachStream(WorkerStream stream) {
-        SessionId session = sessionsByStream.remove(stream);
-        if (session != null) {
-            streamsBySession.remove(session, stream);
+        Attachment attachment = attachmentsByStream.remove(stream);
+        if (attachment != null) {
+            streamsBySession.remove(attachment.session(), stream);
         }
     }
 
@@ -79,35 +86,42 @@ final class BuildDispatcher {
     }
 
     /**
-     * Sends the lease with the session's full build list, then the running builds that the worker does not know. The local
+     * Sends the lease with the session's full build list, then the starts that {@link StartRetries} selects. The local
      * state must include every entry that was committed before {@code heartbeat} was sent.
      */
     void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
         WorkerSession session = getLedger().findSession(heartbeat.session());
-        if (session == null) {
+        Attachment attachment = findAttachment(stream, heartbeat.session());
+        if (session == null || attachment == null) {
             return;
         }
-        List<Build> builds = getLedger().getSessionBuilds(heartbeat.session());
-        Map<Boolean, List<Build>> buildsByRunning =
-                builds.stream().collect(Collectors.partitioningBy(BuildDispatcher::isRunning));
-        List<Build> runningBuilds = buildsByRunning.getOrDefault(true, List.of());
+        List<BuildId> runningBuilds = new ArrayList<>();
+        List<BuildId> cancellingBuilds = new ArrayList<>();
+        for (Build build : getLedger().getSessionBuilds(heartbeat.session())) {
+            (isRunning(build) ? runningBuilds : cancellingBuilds).add(build.getId());
+        }
         stream.sendMessage(new CoordinatorMessage.GrantLease(
                 heartbeat.session(),
                 heartbeat.sentAtMs(),
                 session.leaseMs(),
                 store.getView().getLastBuildId(),
-                runningBuilds.stream().map(Build::getId).toList(),
-                buildsByRunning.getOrDefault(false, List.of()).stream()
-                        .map(Build::getId)
-                        .toList()));
-        Set<BuildId> knownBuilds = Set.copyOf(heartbeat.knownBuilds());
-        runningBuilds.stream()
-                .filter(build -> !knownBuilds.contains(build.getId()))
-                .forEach(build -> sendStart(stream, build));
+                runningBuilds,
+                cancellingBuilds));
+        Set<BuildId> knownBuilds = new HashSet<>(heartbeat.knownBuilds());
+        List<BuildId> absentBuilds =
+                runningBuilds.stream().filter(id -> !knownBuilds.contains(id)).toList();
+        for (BuildId id : attachment.retries().selectBuilds(absentBuilds)) {
+            sendStart(stream, Objects.requireNonNull(getLedger().findChargedBuild(id)));
+        }
     }
 
     SlotLedger getLedger() {
         return store.getView().getLedger();
+    }
+
+    private @Nullable Attachment findAttachment(WorkerStream stream, SessionId session) {
+        Attachment attachment = attachmentsByStream.get(stream);
+        return attachment != null && attachment.session().equals(session) ? attachment : null;
     }
 
     private void sendStart(WorkerStream stream, Build build) {

@@ -110,7 +110,7 @@ public final class Controller {
         }
 
         @Override
-        public void observeAppliedEntries() {
+        public void observeHistoryGrowth() {
             eventWaiters.releaseSatisfiedWaiters();
         }
 

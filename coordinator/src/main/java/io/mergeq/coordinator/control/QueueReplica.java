@@ -24,7 +24,7 @@ public final class QueueReplica {
     interface Listener {
         default void observeEvent(QueueEvent event) {}
 
-        default void observeAppliedEntries() {}
+        default void observeHistoryGrowth() {}
 
         default void observeLeadershipChange() {}
     }
@@ -55,14 +55,13 @@ public final class QueueReplica {
                                 .toList());
             }
         }
-        listener.observeAppliedEntries();
     }
 
     public void loadSnapshot(Path directory) {
         store.loadSnapshot(directory);
         clock.observeTime(store.getView().getTimeMs());
         planner.rebuildPlanner();
-        listener.observeAppliedEntries();
+        listener.observeHistoryGrowth();
     }
 
     /** Sets the term in which this node leads, once all earlier entries are applied, or null when it stops leading. */
@@ -94,7 +93,9 @@ public final class QueueReplica {
     }
 
     private void observeTransition(Transition transition) {
-        planner.observeTransition(transition);
+        // Clients and workers come first, so that their threads run while the planner observes a large transition.
+        listener.observeHistoryGrowth();
         transition.events().forEach(listener::observeEvent);
+        planner.observeTransition(transition);
     }
 }

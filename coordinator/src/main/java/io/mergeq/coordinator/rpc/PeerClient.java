@@ -24,7 +24,8 @@ public final class PeerClient implements PeerService {
     private final PeerServiceGrpc.PeerServiceStub stub;
 
     public PeerClient(Channel channel) {
-        this.stub = PeerServiceGrpc.newStub(channel);
+        // Callbacks only decode the response and enqueue a task, so they can run on the transport's thread.
+        this.stub = PeerServiceGrpc.newStub(channel).withExecutor(Runnable::run);
     }
 
     @Override
