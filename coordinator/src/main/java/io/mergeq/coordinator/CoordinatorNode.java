@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 public final class CoordinatorNode implements AutoCloseable {
     private final Closer resources = Closer.create();
     private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-state");
+    private final ThreadEventLoop plannerLoop = new ThreadEventLoop("mergeq-planner");
 
     private CoordinatorNode() {}
 
@@ -78,10 +79,12 @@ public final class CoordinatorNode implements AutoCloseable {
         ControlSettings settings = NodeOptions.createControlSettings(config);
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
         addCloseAction(store::close);
+        addCloseAction(plannerLoop::close);
         addCloseAction(loop::close);
+        loop.handleCompletion(plannerLoop.getTermination(), unused -> {}, loop::stopWithError);
         NodeTransport transport = new NodeTransport(NodeOptions.createTransportOptions(config));
         addCloseAction(transport::close);
-        QueueReplica replica = new QueueReplica(loop, Clock.systemUTC(), store, settings.policy());
+        QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
         ReplicatedLog<Proposal> log = RaftLog.start(
                 NodeOptions.createLogOptions(config),

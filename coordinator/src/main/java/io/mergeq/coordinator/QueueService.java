@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -19,10 +20,6 @@ import java.util.function.Function;
  * {@link ServiceUnavailableException} within a few seconds, and complete on internal threads that must not be blocked.
  */
 public interface QueueService {
-    /** A read of the live state. It runs on the state thread, so it must be short and return immutable copies. */
-    interface StateReader<T> {
-        T readState(QueueView queue, Planner planner);
-    }
 
     /** Commits {@code command} through the leader, and returns its rejection if the state machine refused it. */
     default CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
@@ -35,8 +32,14 @@ public interface QueueService {
      */
     CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands);
 
-    /** Runs {@code reader} once every command committed before this call is applied here. Its exception fails the future. */
-    <T> CompletableFuture<T> readState(StateReader<T> reader);
+    /**
+     * Runs {@code reader} once every command committed before this call is applied here. It runs on the state thread, so it
+     * must be short and return immutable copies. Its exception fails the future.
+     */
+    <T> CompletableFuture<T> readState(Function<QueueView, T> reader);
+
+    /** Like {@link #readState}, but on the planner's thread and its copy of the queue. */
+    <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader);
 
     /** Like {@link #readState}, for a reader that needs payloads. */
     <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader);

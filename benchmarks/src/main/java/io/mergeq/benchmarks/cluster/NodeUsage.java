@@ -5,12 +5,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The processor time that a node has used since it started, and its peak resident memory. */
-record NodeUsage(NodeReport node, long readAtNanos, double cpuS, double stateThreadCpuS, long peakResidentMib) {
+record NodeUsage(
+        NodeReport node,
+        long readAtNanos,
+        double cpuS,
+        double stateThreadCpuS,
+        double plannerThreadCpuS,
+        long peakResidentMib) {
     private static final double TICKS_PER_SECOND = 100;
     private static final int USER_TIME_FIELD_INDEX = 11;
     private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+)");
@@ -18,14 +25,14 @@ record NodeUsage(NodeReport node, long readAtNanos, double cpuS, double stateThr
     static NodeUsage read(NodeReport node) {
         Path process = Path.of("/proc", String.valueOf(node.pid()));
         try (Stream<Path> threads = Files.list(process.resolve("task"))) {
+            List<String> threadStatistics =
+                    threads.map(NodeUsage::readStatistics).toList();
             return new NodeUsage(
                     node,
                     System.nanoTime(),
                     parseCpuS(readStatistics(process)),
-                    threads.map(NodeUsage::readStatistics)
-                            .filter(statistics -> statistics.contains("(mergeq-state)"))
-                            .mapToDouble(NodeUsage::parseCpuS)
-                            .sum(),
+                    sumCpuS(threadStatistics, "mergeq-state"),
+                    sumCpuS(threadStatistics, "mergeq-planner"),
                     PEAK_RESIDENT_KIB
                             .matcher(Files.readString(process.resolve("status")))
                             .results()
@@ -43,11 +50,12 @@ record NodeUsage(NodeReport node, long readAtNanos, double cpuS, double stateThr
         double elapsedS = (now.readAtNanos - readAtNanos) / 1e9;
         return String.format(
                 Locale.ROOT,
-                "%s%s: %.2f cores, state thread %.0f%%, peak resident %d MiB",
+                "%s%s: %.2f cores, state thread %.0f%%, planner thread %.0f%%, peak resident %d MiB",
                 node.name(),
                 node.leader() ? " (leader)" : "",
                 (now.cpuS - cpuS) / elapsedS,
                 100 * (now.stateThreadCpuS - stateThreadCpuS) / elapsedS,
+                100 * (now.plannerThreadCpuS - plannerThreadCpuS) / elapsedS,
                 now.peakResidentMib);
     }
 
@@ -58,6 +66,13 @@ record NodeUsage(NodeReport node, long readAtNanos, double cpuS, double stateThr
         } catch (IOException e) {
             return "";
         }
+    }
+
+    private static double sumCpuS(List<String> threadStatistics, String threadName) {
+        return threadStatistics.stream()
+                .filter(statistics -> statistics.contains("(" + threadName + ")"))
+                .mapToDouble(NodeUsage::parseCpuS)
+                .sum();
     }
 
     private static double parseCpuS(String statistics) {

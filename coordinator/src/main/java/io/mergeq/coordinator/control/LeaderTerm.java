@@ -22,8 +22,9 @@ final class LeaderTerm implements LeaderService {
     private final QueueClock clock;
     private final ControlSettings settings;
     private final CommandBatcher commands;
-    private final PlanningLoop planning;
+    private final PlannerReplica planner;
     private final LeaseManager leases;
+    private Runnable planningStopper = () -> {};
     private boolean queueInitialized;
     private boolean stopped;
 
@@ -34,7 +35,7 @@ final class LeaderTerm implements LeaderService {
         this.clock = replica.getClock();
         this.settings = settings;
         this.commands = new CommandBatcher(loop, this::proposeEntry);
-        this.planning = new PlanningLoop(loop, clock, replica.getPlanner(), commands);
+        this.planner = replica.getPlanner();
         this.leases = new LeaseManager(
                 loop,
                 clock,
@@ -46,17 +47,16 @@ final class LeaderTerm implements LeaderService {
 
     void start() {
         handleTick();
-        planning.requestRound();
+        planningStopper = planner.startPlanning(clock, this::executeRound);
     }
 
     void stop() {
         stopped = true;
-        planning.stop();
+        planningStopper.run();
     }
 
     void observeEvent(QueueEvent event) {
         leases.observeEvent(event);
-        planning.requestRound();
     }
 
     @Override
@@ -67,6 +67,15 @@ final class LeaderTerm implements LeaderService {
     @Override
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return log.confirmLeadership(term).thenApplyAsync(unused -> grantLeases(sessions), loop);
+    }
+
+    /** Moves a round from the planner's loop to the state thread, whose batcher splits it into entries. */
+    private CompletableFuture<Void> executeRound(List<Command> round) {
+        return CompletableFuture.completedFuture(round)
+                .thenComposeAsync(
+                        unused -> CompletableFuture.allOf(
+                                round.stream().map(commands::executeCommand).toArray(CompletableFuture<?>[]::new)),
+                        loop);
     }
 
     /** Adds to a forwarded command what only the leader knows. */

@@ -4,6 +4,7 @@ import io.mergeq.core.Command;
 import io.mergeq.planner.Planner;
 import io.mergeq.protocol.loop.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the planner's rounds for one leader term, with the commands of at most one round in flight. */
 final class PlanningLoop {
@@ -16,25 +17,31 @@ final class PlanningLoop {
     private final EventLoop loop;
     private final QueueClock clock;
     private final Planner planner;
-    private final CommandExecutor commands;
+    private final RoundExecutor executor;
     private EventLoop.Timer timer = () -> {};
-    private int inFlightCommandCount;
+    private boolean roundInFlight;
     private boolean preparing;
     private boolean roundRequested;
     private boolean stopped;
 
-    PlanningLoop(EventLoop loop, QueueClock clock, Planner planner, CommandExecutor commands) {
+    /** Commits the commands of a round. */
+    interface RoundExecutor {
+        /** Returns a future that completes, in either way, once every command has been applied or has failed. */
+        CompletableFuture<Void> executeRound(List<Command> round);
+    }
+
+    PlanningLoop(EventLoop loop, QueueClock clock, Planner planner, RoundExecutor executor) {
         this.loop = loop;
         this.clock = clock;
         this.planner = planner;
-        this.commands = commands;
+        this.executor = executor;
     }
 
     /** Schedules a round after the tasks that are already due, or after the round in flight. */
     void requestRound() {
         if (!roundRequested) {
             roundRequested = true;
-            if (inFlightCommandCount == 0 && !preparing) {
+            if (!roundInFlight && !preparing) {
                 scheduleRound(0);
             }
         }
@@ -52,7 +59,7 @@ final class PlanningLoop {
         }
     }
 
-    /** Runs each part of the preparation as its own task, so that a request waits for a part and not for the round. */
+    /** Runs each part of the preparation as its own task, so that the round sees the entries that arrive meanwhile. */
     private void prepareRound(long deadlineMs) {
         preparing = !planner.prepareRound(clock.getNowMs()) && loop.getNowMs() < deadlineMs;
         if (preparing) {
@@ -66,19 +73,16 @@ final class PlanningLoop {
         roundRequested = false;
         long nowMs = clock.getNowMs();
         List<Command> round = planner.planRound(nowMs);
-        inFlightCommandCount = round.size();
-        for (Command command : round) {
-            loop.handleCompletion(
-                    commands.executeCommand(command), rejection -> completeCommand(), error -> completeCommand());
-        }
-        if (round.isEmpty() && planner.getNextRoundAtMs() != Long.MAX_VALUE) {
+        roundInFlight = !round.isEmpty();
+        if (roundInFlight) {
+            loop.handleCompletion(executor.executeRound(round), unused -> completeRound(), error -> completeRound());
+        } else if (planner.getNextRoundAtMs() != Long.MAX_VALUE) {
             scheduleRound(Math.max(1, planner.getNextRoundAtMs() - nowMs));
         }
     }
 
-    private void completeCommand() {
-        if (--inFlightCommandCount == 0) {
-            scheduleRound(roundRequested ? 0 : RETRY_DELAY_MS);
-        }
+    private void completeRound() {
+        roundInFlight = false;
+        scheduleRound(roundRequested ? 0 : RETRY_DELAY_MS);
     }
 }

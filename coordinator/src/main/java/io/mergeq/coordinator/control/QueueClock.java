@@ -12,7 +12,7 @@ final class QueueClock {
     private final EventLoop loop;
     private final InstantSource wallClock;
     private final long initialWallOffsetMs;
-    private long offsetMs;
+    private volatile long offsetMs;
 
     QueueClock(EventLoop loop, InstantSource wallClock) {
         this.loop = loop;
@@ -30,7 +30,11 @@ final class QueueClock {
         return Math.min(wallClock.millis(), loop.getNowMs() + initialWallOffsetMs);
     }
 
+    /** Only the state thread may call this method. Any thread may read the clock. */
     void observeTime(long timeMs) {
-        offsetMs = Math.max(offsetMs, timeMs - loop.getNowMs());
+        long observedOffsetMs = timeMs - loop.getNowMs();
+        if (observedOffsetMs > offsetMs) {
+            offsetMs = observedOffsetMs;
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.mergeq.coordinator.control;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
-import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.storage.LogEntry;
@@ -31,15 +30,16 @@ public final class QueueReplica {
 
     private final QueueStore store;
     private final QueueClock clock;
-    private final RebuildingPlanner planner;
+    private final PlannerReplica planner;
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
 
-    public QueueReplica(EventLoop loop, InstantSource wallClock, QueueStore store, Policy policy) {
+    /** Creates the replica of an empty {@code store}. {@code plannerLoop} may be the same as {@code loop}. */
+    public QueueReplica(
+            EventLoop loop, EventLoop plannerLoop, InstantSource wallClock, QueueStore store, Policy policy) {
         this.store = store;
         this.clock = new QueueClock(loop, wallClock);
-        this.planner = new RebuildingPlanner(() -> policy.createPlanner(
-                store.getView(), store.getHistory().getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT)));
+        this.planner = new PlannerReplica(plannerLoop, store, policy);
     }
 
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
@@ -47,6 +47,7 @@ public final class QueueReplica {
             LogEntry entry = LogEntryCodec.decodeEntry(committed.data().toByteArray());
             clock.observeTime(entry.timeMs());
             List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
+            planner.applyEntry(entry, committed.data().size());
             Proposal proposal = committed.context();
             if (proposal != null) {
                 proposal.results()
@@ -55,12 +56,13 @@ public final class QueueReplica {
                                 .toList());
             }
         }
+        listener.observeHistoryGrowth();
     }
 
     public void loadSnapshot(Path directory) {
         store.loadSnapshot(directory);
         clock.observeTime(store.getView().getTimeMs());
-        planner.rebuildPlanner();
+        planner.copyStore();
         listener.observeHistoryGrowth();
     }
 
@@ -88,14 +90,11 @@ public final class QueueReplica {
         return clock;
     }
 
-    Planner getPlanner() {
+    PlannerReplica getPlanner() {
         return planner;
     }
 
     private void observeTransition(Transition transition) {
-        // Clients and workers come first, so that their threads run while the planner observes a large transition.
-        listener.observeHistoryGrowth();
         transition.events().forEach(listener::observeEvent);
-        planner.observeTransition(transition);
     }
 }

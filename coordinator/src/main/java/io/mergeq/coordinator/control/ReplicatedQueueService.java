@@ -9,8 +9,10 @@ import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
+import io.mergeq.planner.Planner;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -54,19 +57,24 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
-    public <T> CompletableFuture<T> readState(StateReader<T> reader) {
-        return admitRequest(result -> loop.handleCompletion(
-                log.awaitReadBarrier(), unused -> runReader(reader, result), error -> failRequest(result, error)));
+    public <T> CompletableFuture<T> readState(Function<QueueView, T> reader) {
+        return admitRead(result -> runReader(reader, result));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
+        return admitRead(result -> loop.handleCompletion(
+                replica.getPlanner().readPlanner(reader), result::complete, result::completeExceptionally));
     }
 
     @Override
     public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
-        return readState((queue, planner) -> reader.apply(replica.getStore().getSubmissionView()));
+        return readState(queue -> reader.apply(replica.getStore().getSubmissionView()));
     }
 
     @Override
     public CompletableFuture<PreparedSnapshot> prepareSnapshot() {
-        return readState((queue, planner) -> replica.getStore().prepareSnapshot());
+        return readState(queue -> replica.getStore().prepareSnapshot());
     }
 
     @Override
@@ -85,6 +93,11 @@ final class ReplicatedQueueService implements QueueService {
     @Override
     public ReplicationStatus getNodeStatus() {
         return log.getStatus();
+    }
+
+    private <T> CompletableFuture<T> admitRead(Consumer<CompletableFuture<T>> read) {
+        return admitRequest(result -> loop.handleCompletion(
+                log.awaitReadBarrier(), unused -> read.accept(result), error -> failRequest(result, error)));
     }
 
     private <T> CompletableFuture<T> admitRequest(Consumer<CompletableFuture<T>> request) {
@@ -109,9 +122,9 @@ final class ReplicatedQueueService implements QueueService {
         permits.release();
     }
 
-    private <T> void runReader(StateReader<T> reader, CompletableFuture<T> result) {
+    private <T> void runReader(Function<QueueView, T> reader, CompletableFuture<T> result) {
         try {
-            result.complete(reader.readState(replica.getStore().getView(), replica.getPlanner()));
+            result.complete(reader.apply(replica.getStore().getView()));
         } catch (RuntimeException e) {
             result.completeExceptionally(e);
         }

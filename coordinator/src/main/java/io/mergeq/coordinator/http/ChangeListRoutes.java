@@ -35,7 +35,7 @@ record ChangeListRoutes(QueueService service) {
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
         // This read also makes the history query linearizable.
-        QueueRead read = service.readState((queue, planner) -> new QueueRead(
+        QueueRead read = service.readState(queue -> new QueueRead(
                         listPendingChanges(queue, filter, cursor, limit + 1),
                         Stream.of(FinalState.values())
                                 .mapToLong(queue::getFinalCount)

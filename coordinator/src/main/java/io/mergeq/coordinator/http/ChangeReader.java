@@ -33,7 +33,7 @@ record ChangeReader(QueueService service, boolean hasRepository) {
 
     private ChangeDetail readChangeState(ChangeId id) {
         // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
-        return service.readState((queue, planner) ->
+        return service.readState(queue ->
                         Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))
                 .join()
                 .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
@@ -49,7 +49,7 @@ record ChangeReader(QueueService service, boolean hasRepository) {
         if (unfinishedBuilds.isEmpty()) {
             return Set.of();
         }
-        return service.readState((queue, planner) -> unfinishedBuilds.stream()
+        return service.readState(queue -> unfinishedBuilds.stream()
                         .filter(build -> queue.getLedger().findChargedBuild(build) != null)
                         .collect(Collectors.toSet()))
                 .join();

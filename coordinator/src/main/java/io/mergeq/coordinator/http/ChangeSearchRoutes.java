@@ -59,7 +59,7 @@ record ChangeSearchRoutes(QueueService service, RecentOutcomes outcomes, Clock c
     private Collection<Candidate> listCandidates(String query) {
         // A change that becomes final between two reads is in both, so the later one replaces the earlier.
         Map<String, Candidate> candidates = new LinkedHashMap<>();
-        service.readState((queue, planner) -> queue.getPendingAndHeldChanges().stream()
+        service.readState(queue -> queue.getPendingAndHeldChanges().stream()
                         .map(change -> new Candidate(
                                 ChangeMapper.toSummary(change), change.getSpec().targets()))
                         .toList())

@@ -79,6 +79,6 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     }
 
     private long readControlVersion() {
-        return service.readState((queue, planner) -> queue.getControlVersion()).join();
+        return service.readState(queue -> queue.getControlVersion()).join();
     }
 }

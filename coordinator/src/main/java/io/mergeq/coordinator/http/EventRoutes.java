@@ -34,7 +34,7 @@ record EventRoutes(QueueService service) {
 
     /** Returns the sequence of the latest event, after confirming it with a quorum. */
     long readLastSequence() {
-        return service.readState((queue, planner) -> service.getHistory().getLastEventSequence())
+        return service.readState(queue -> service.getHistory().getLastEventSequence())
                 .join();
     }
 

@@ -35,7 +35,7 @@ final class PendingChangeLimit {
         if (consumeGrant(ids.size())) {
             return;
         }
-        long excessCount = service.readState((queue, planner) -> {
+        long excessCount = service.readState(queue -> {
                     int freeCount = Math.max(
                             0,
                             maxPendingCount - queue.getPendingAndHeldChanges().size());

@@ -20,12 +20,12 @@ record QueueRoutes(QueueService service) {
     }
 
     QueueSummary readSummary() {
-        return service.readState((queue, planner) -> summarizeQueue(queue)).join();
+        return service.readState(queue -> summarizeQueue(queue)).join();
     }
 
     private ClusterStatus readClusterStatus() {
         record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
-        Workers workers = service.readState((queue, planner) -> new Workers(
+        Workers workers = service.readState(queue -> new Workers(
                         listWorkers(queue.getLedger()),
                         List.copyOf(queue.getLedger().getDrainedWorkers())))
                 .join();

@@ -29,8 +29,8 @@ public interface LandingQueue {
         return new LandingQueue() {
             @Override
             public <T> T readState(Reader<T> reader) {
-                return awaitResult(service.readState((queue, planner) ->
-                        reader.readState(queue, id -> Objects.requireNonNull(submissionsById.apply(id)))));
+                return awaitResult(service.readState(
+                        queue -> reader.readState(queue, id -> Objects.requireNonNull(submissionsById.apply(id)))));
             }
 
             @Override

@@ -117,7 +117,7 @@ final class StateMetrics {
     /** Samples the queue. Its series appear with the first sample, so that a restart does not report them as 0. */
     void sampleQueue() throws InterruptedException, ExecutionException {
         boolean isFirstSample = values.isEmpty();
-        values = service.readState((queue, planner) -> series.stream()
+        values = service.readState(queue -> series.stream()
                         .map(each -> each.reader().applyAsDouble(queue))
                         .toList())
                 .get();

@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Explains changes. The state thread only copies a bounded snapshot; the calling thread computes the estimate. */
+/** Explains changes. The planner's thread only copies a bounded snapshot; the calling thread computes the estimate. */
 public final class ChangeExplainer {
     private final QueueService service;
     private final RecentOutcomes outcomes;
@@ -44,7 +44,7 @@ public final class ChangeExplainer {
         if (change.state().isFinal()) {
             return explainVerdict(change);
         }
-        return service.readState((queue, planner) -> Optional.ofNullable(queue.findUndecidedChange(id))
+        return service.readPlanner((queue, planner) -> Optional.ofNullable(queue.findUndecidedChange(id))
                         .map(pending -> captureState(queue, planner, pending)))
                 .join()
                 .map(state -> explainWait(change, state))

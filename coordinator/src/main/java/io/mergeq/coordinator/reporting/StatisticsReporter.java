@@ -35,7 +35,7 @@ public final class StatisticsReporter {
 
     public QueueStatistics getStatistics() {
         // The read can wait for a quorum, so it must not hold the lock.
-        return getOrComputeStatistics(service.readState((queue, planner) -> new StateCopy(
+        return getOrComputeStatistics(service.readState(queue -> new StateCopy(
                         queue.getPendingChanges().stream()
                                 .map(PendingChange::getSpec)
                                 .toList(),

@@ -115,10 +115,15 @@ public final class QueueStore implements AutoCloseable {
         return history;
     }
 
+    /** Returns the pending state alone, without the history. */
+    public QueueSnapshot createQueueSnapshot() {
+        requireIntactState();
+        return stateMachine.createSnapshot();
+    }
+
     /** Captures the current state without I/O, in time proportional to the pending changes and their builds. */
     public PreparedSnapshot prepareSnapshot() {
-        requireIntactState();
-        return new PreparedSnapshot(stateMachine.createSnapshot(), history);
+        return new PreparedSnapshot(createQueueSnapshot(), history);
     }
 
     /**

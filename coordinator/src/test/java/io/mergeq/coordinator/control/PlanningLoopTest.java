@@ -75,9 +75,6 @@ class PlanningLoopTest {
             }
         };
         return new PlanningLoop(
-                timedLoop,
-                new QueueClock(timedLoop, () -> Instant.EPOCH),
-                planner,
-                command -> new CompletableFuture<>());
+                timedLoop, new QueueClock(timedLoop, () -> Instant.EPOCH), planner, round -> new CompletableFuture<>());
     }
 }

@@ -44,7 +44,7 @@ class QueueServiceTest {
     @Test
     void isolatedLeaderServesNeitherReadsNorCommands() {
         cluster.consensus.isolateNode("a");
-        var read = cluster.getService("a").readState((queue, planner) -> queue.getTimeMs());
+        var read = cluster.getService("a").readState(queue -> queue.getTimeMs());
         var command = cluster.getService("a").executeCommand(createSubmission("c1", "t1", 1));
         cluster.loop.advanceTime(ReplicatedQueueService.REQUEST_TIMEOUT_MS);
 
@@ -68,8 +68,8 @@ class QueueServiceTest {
 
     @Test
     void readerExceptionFailsOnlyItsOwnRequest() {
-        var failing = follower.readState(
-                (queue, planner) -> queue.getPendingChanges().iterator().next());
+        var failing =
+                follower.readState(queue -> queue.getPendingChanges().iterator().next());
         var next = readBudget();
         cluster.loop.advanceTime(10);
 
@@ -93,7 +93,7 @@ class QueueServiceTest {
     }
 
     private CompletableFuture<Integer> readBudget() {
-        return follower.readState((queue, planner) -> queue.getLedger().getBudget());
+        return follower.readState(queue -> queue.getLedger().getBudget());
     }
 
     private static void assertFailure(CompletableFuture<?> future, ServiceUnavailableException.Reason expectedReason) {

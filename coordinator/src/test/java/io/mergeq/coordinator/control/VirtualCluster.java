@@ -48,7 +48,7 @@ final class VirtualCluster {
             Instant wallTime = Instant.parse("2030-01-01T00:00:00Z").minus(Duration.ofHours(stores.size()));
             stores.put(nodeId, QueueStore.createInMemory());
             QueueReplica replica = new QueueReplica(
-                    loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
+                    loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
             ControlSettings settings = new ControlSettings(
                     nodeId,
                     NODE_IDS.stream().filter(id -> !id.equals(nodeId)).toList(),

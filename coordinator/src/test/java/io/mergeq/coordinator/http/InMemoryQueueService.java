@@ -5,9 +5,11 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
+import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.LogEntry;
 import io.mergeq.replication.ReplicationStatus;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The production state machine and store, without replication, planning or workers. */
@@ -51,7 +54,7 @@ final class InMemoryQueueService implements QueueService {
     }
 
     @Override
-    public <T> CompletableFuture<T> readState(StateReader<T> reader) {
+    public <T> CompletableFuture<T> readState(Function<QueueView, T> reader) {
         CompletableFuture<T> result = quorum.thenApply(unused -> runReader(reader));
         if (Thread.currentThread().getName().startsWith("http")) {
             readCount.incrementAndGet();
@@ -60,13 +63,18 @@ final class InMemoryQueueService implements QueueService {
     }
 
     @Override
+    public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
+        return readState(queue -> reader.apply(queue, Policy.DEFAULT.createPlanner(queue, List.of())));
+    }
+
+    @Override
     public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
-        return readState((queue, planner) -> reader.apply(store.getSubmissionView()));
+        return readState(queue -> reader.apply(store.getSubmissionView()));
     }
 
     @Override
     public CompletableFuture<PreparedSnapshot> prepareSnapshot() {
-        return readState((queue, planner) -> store.prepareSnapshot());
+        return readState(queue -> store.prepareSnapshot());
     }
 
     @Override
@@ -96,7 +104,7 @@ final class InMemoryQueueService implements QueueService {
                 awaitedPeerIds);
     }
 
-    private synchronized <T> T runReader(StateReader<T> reader) {
-        return reader.readState(store.getView(), Policy.DEFAULT.createPlanner(store.getView(), List.of()));
+    private synchronized <T> T runReader(Function<QueueView, T> reader) {
+        return reader.apply(store.getView());
     }
 }

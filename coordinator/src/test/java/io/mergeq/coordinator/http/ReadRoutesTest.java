@@ -58,7 +58,7 @@ class ReadRoutesTest {
                 .containsExactly(new ClusterStatus.WorkerStatus("worker", 4, 1, false, false));
 
         BuildId build = server.service
-                .readState((queue, planner) ->
+                .readState(queue ->
                         queue.getLedger().getSessionBuilds(session).get(0).getId())
                 .join();
         server.service.applyCommand(new Command.FinishBuild(build, session, BuildReport.of(BuildResult.PASSED)));

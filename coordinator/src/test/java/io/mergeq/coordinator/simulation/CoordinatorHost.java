@@ -47,7 +47,7 @@ final class CoordinatorHost implements Host {
         store = QueueStore.createInMemory();
         InstantSource wallClock =
                 () -> Instant.ofEpochMilli(Environment.START_EPOCH_MS + environment.getNowMs() + wallClockErrorMs);
-        QueueReplica replica = new QueueReplica(process, wallClock, store, settings.policy());
+        QueueReplica replica = new QueueReplica(process, process, wallClock, store, settings.policy());
         log = new SimulatedLog(environment, cluster.consensus, process, replica);
         if (!storedSnapshots.isEmpty()) {
             log.loadSnapshot(storedSnapshots.get(storedSnapshots.size() - 1));

@@ -49,7 +49,7 @@ final class SimulatedClient {
         boolean acknowledged = acknowledgedChanges.contains(id);
         int minLandedCount = cluster.monitor.observed.mainline.size();
         process.handleCompletion(
-                callService(service -> service.readState((queue, planner) -> new Invariant.Read(
+                callService(service -> service.readState(queue -> new Invariant.Read(
                         id,
                         acknowledged,
                         minLandedCount,
