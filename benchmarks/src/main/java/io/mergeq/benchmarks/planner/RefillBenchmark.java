@@ -5,34 +5,17 @@ import io.mergeq.core.BuildResult;
 import io.mergeq.core.Command;
 import io.mergeq.planner.Planner;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
-import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
-import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The oldest build is cancelled, and a round spends its slot again. The timed region holds the round, and the cancel
  * request, the report and the funding, each in the state machine and in {@link Planner#observeTransition}.
  */
-@State(Scope.Thread)
-@BenchmarkMode(Mode.AverageTime)
-@OutputTimeUnit(TimeUnit.MICROSECONDS)
-@Fork(
-        value = 1,
-        jvmArgsAppend = {"-XX:+UseG1GC", "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch"})
-@Warmup(iterations = 3, time = 1)
-@Measurement(iterations = 3, time = 1)
 @SuppressWarnings("NullAway.Init") // JMH calls the setup methods before a benchmark method.
-public class RefillBenchmark {
+public class RefillBenchmark extends PlannerMicrobenchmark {
     private SyntheticQueue queue;
     private Planner planner;
 

@@ -266,15 +266,17 @@ public final class AdaptivePlanner implements Planner {
     private void startSweep() {
         List<Head> heads = List.copyOf(graph.getHeads());
         if (!heads.isEmpty()) {
-            durations.learnLowerBound(
-                    (double) (roundTimeMs - heads.get(0).change.getAcceptedAtMs()));
+            durations.learnLowerBound((double) (roundTimeMs - heads.get(0).acceptedAtMs));
         }
         schedule.startSweep(heads, roundTimeMs);
 
         costs.startRecomputation(heads, roundTimeMs, allocator.getMeanPrice());
         if (urgencyChanged) {
             urgencyChanged = false;
-            heads.forEach(schedule::markDue);
+            for (Head head : heads) {
+                head.urgent = head.change.isUrgent();
+                schedule.markDue(head);
+            }
         }
     }
 
@@ -297,11 +299,14 @@ public final class AdaptivePlanner implements Planner {
             return 0;
         }
         double drift = Math.abs(head.getLandProbability() - previous);
-        head.dependents.forEach(dependent -> schedule.addDrift(dependent, drift));
+        // Heads are first evaluated in queue order, so the dependents of a new head are all due.
+        if (head.candidates != null) {
+            head.dependents.forEach(dependent -> schedule.addDrift(dependent, drift));
+        }
         return drift;
     }
 
     private double getCancelProbability(Head head, long nowMs) {
-        return priors.getCancelProbability((double) Math.max(0, nowMs - head.change.getAcceptedAtMs()));
+        return priors.getCancelProbability((double) Math.max(0, nowMs - head.acceptedAtMs));
     }
 }

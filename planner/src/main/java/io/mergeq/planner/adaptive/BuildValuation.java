@@ -48,7 +48,9 @@ final class BuildValuation {
     private final double relevance;
 
     private final double informationRate;
-    private final double suspicionUncertainty;
+    private final double defectUncertainty;
+    private final double conflictUncertainty;
+    private final double falseAlarmProbability;
     private final boolean isUncertain;
     private double allIncludedClarity = 1;
 
@@ -68,12 +70,16 @@ final class BuildValuation {
         this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + DECISION_LOOKAHEAD * scaleMs);
         this.informationRate = relevance * costs.getInformationRate(head, finishMs + INFORMATION_LOOKAHEAD * scaleMs);
         double blame = belief.getBlameProbability();
-        this.suspicionUncertainty = SUSPICION_WEIGHT * Math.min(blame, 1 - blame);
+        double suspicionUncertainty = SUSPICION_WEIGHT * Bounds.min(blame, 1 - blame);
+        double defect = belief.getUntestedDefectProbability();
         this.isUncertain = !head.isRejectable()
-                && suspicionUncertainty
-                                + belief.getUntestedDefectProbability()
-                                + belief.getUntestedConflictProbability()
-                        > MIN_UNCERTAINTY;
+                && suspicionUncertainty + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
+        this.defectUncertainty = isUncertain ? defect + suspicionUncertainty * (1 - belief.getConflictBlameShare()) : 0;
+        this.conflictUncertainty = CONFLICT_WEIGHT
+                * (belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare());
+        double flake =
+                Bounds.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
+        this.falseAlarmProbability = isUncertain ? FALSE_ALARM_WEIGHT * flake : 0;
         if (isUncertain) {
             for (int index = 0; index < head.dependencies.size(); index++) {
                 allIncludedClarity *= getHarmlessProbability(index);
@@ -81,7 +87,8 @@ final class BuildValuation {
         }
     }
 
-    FundedPath createPath(List<Head> excluded, double probability) {
+    FundedPath createPath(List<Head> excluded, long key, double score) {
+        double probability = Math.exp(score);
         double clarity = allIncludedClarity;
         if (isUncertain) {
             for (Head dependency : excluded) {
@@ -90,9 +97,10 @@ final class BuildValuation {
         }
         return new FundedPath(
                 excluded,
+                key,
                 probability,
-                Math.pow(probability, PATH_PROBABILITY_EXPONENT),
-                Math.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
+                Math.exp(score * PATH_PROBABILITY_EXPONENT),
+                Bounds.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
     }
 
     /** Returns the value of one more build of {@code path}. */
@@ -108,10 +116,8 @@ final class BuildValuation {
             return 0;
         }
         double decidingProbability = path.correctedProbability * getNeedProbability(path);
-        double conflictUncertainty =
-                belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare();
         double revealed = getRevealedProbability(path.clarity)
-                + CONFLICT_WEIGHT * conflictUncertainty * getDetectionGain(conflictMissProbability, path.clarity);
+                + conflictUncertainty * getDetectionGain(conflictMissProbability, path.clarity);
         double throughputRate = relevance * THROUGHPUT_RATE * Math.sqrt(decidingProbability);
         return (decidingProbability * (decisionRate + throughputRate) + revealed * informationRate)
                 / (1 - decidingProbability + MIN_WASTE_SHARE);
@@ -147,29 +153,22 @@ final class BuildValuation {
         boolean needsTwoFailures =
                 sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
         double confirmation = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) * getSecondResultNeed() : 0;
-        return Math.min(MAX_HEDGE_NEED, FLAKE_WEIGHT * sound * belief.getFlakeProbability() + confirmation);
+        return Bounds.min(MAX_HEDGE_NEED, FLAKE_WEIGHT * sound * belief.getFlakeProbability() + confirmation);
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
     private double getRevealedProbability(double clarity) {
-        if (!isUncertain) {
-            return 0;
-        }
-        double defect = belief.getUntestedDefectProbability();
-        double flake =
-                Math.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
-        return (defect + suspicionUncertainty * (1 - belief.getConflictBlameShare()))
-                        * getDetectionGain(defectMissProbability, clarity)
-                + FALSE_ALARM_WEIGHT * flake * clarity * Math.min(1, expectedResultCount) * getSecondResultNeed();
+        return defectUncertainty * getDetectionGain(defectMissProbability, clarity)
+                + falseAlarmProbability * clarity * Bounds.min(1, expectedResultCount) * getSecondResultNeed();
     }
 
     private double getSecondResultNeed() {
-        return Math.max(0, Math.min(1, 2 - expectedResultCount));
+        return Bounds.max(0, Bounds.min(1, 2 - expectedResultCount));
     }
 
     /** The same dependencies tend to fail every build of a head, so only a clearer build adds detection. */
     private static double getDetectionGain(double missProbability, double clarity) {
-        return Math.max(0, clarity - (1 - missProbability));
+        return Bounds.max(0, clarity - (1 - missProbability));
     }
 
     private double getHarmlessProbability(int dependencyIndex) {
@@ -183,6 +182,6 @@ final class BuildValuation {
         if (other.getBlameProbability() > 0.01) {
             exposure += belief.getKnownExposure(other);
         }
-        return Math.max(0.01, 1 - exposure);
+        return Bounds.max(0.01, 1 - exposure);
     }
 }

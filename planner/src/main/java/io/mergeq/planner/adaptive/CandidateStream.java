@@ -115,7 +115,7 @@ final class CandidateStream {
         Build build = tracked.getBuild();
         FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
-        double remainingMs = Math.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
+        double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         // Preemption forfeits the elapsed time and saves only the remaining time.
         double value = getValue(path) * (1 + elapsedMs / remainingMs);
         if (value < worstValue) {
@@ -124,7 +124,7 @@ final class CandidateStream {
         }
         addBuild(path, build.getKind(), nowMs + remainingMs);
         double clarity = path == null ? 1 : path.clarity;
-        head.untestedRiskFactor = Math.min(
+        head.untestedRiskFactor = Bounds.min(
                 head.untestedRiskFactor,
                 1 - SURVIVAL_EVIDENCE_SHARE * clarity * (1 - durations.getSurvivalRatio(elapsedMs)));
     }
@@ -137,10 +137,10 @@ final class CandidateStream {
             valuation.addPathBuild(path);
             path.runningCount++;
             path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
-            path.earliestFinishMs = Math.min(path.earliestFinishMs, finishMs);
+            path.earliestFinishMs = Bounds.min(path.earliestFinishMs, finishMs);
         }
         if (path == null || path.clarity > 0.4) {
-            head.nextResultAtMs = Math.min(head.nextResultAtMs, finishMs);
+            head.nextResultAtMs = Bounds.min(head.nextResultAtMs, finishMs);
         }
     }
 
@@ -149,7 +149,7 @@ final class CandidateStream {
         double value = path == null ? valuation.getProbeValue() : valuation.getPathValue(path);
         boolean isReplacement =
                 path == null ? probeInterrupted : path.interrupted && path.runningCount == 0 && !path.decided;
-        return isReplacement ? Math.max(value, MIN_REPLACEMENT_VALUE) : value;
+        return isReplacement ? Bounds.max(value, MIN_REPLACEMENT_VALUE) : value;
     }
 
     private void selectBest() {
@@ -178,7 +178,7 @@ final class CandidateStream {
                 return known;
             }
         }
-        FundedPath path = valuation.createPath(excluded, distribution.getProbability(excluded));
+        FundedPath path = valuation.createPath(excluded, key, distribution.getScore(excluded));
         path.failed = scope != null && scope.isDecided(excluded);
         paths.add(path);
         return path;

@@ -30,6 +30,7 @@ final class DelayCostModel {
     private static final double TAIL_WIDTH = 0.16;
     private static final double TAIL_OFFSET = 0.12;
     private static final double TAIL_QUANTILE = 0.86;
+    private static final double BODY_ODDS_FACTOR_PER_STEP = Math.exp(-GRID_STEP / TAIL_WIDTH);
 
     // Cost rates, in the unit of the slot price.
     private static final double BASE_RATE = 0.25;
@@ -78,7 +79,7 @@ final class DelayCostModel {
         DelayCurve curve = head.delayCurve;
         return interpolate(curve.values, OWN_RATE, timeMs)
                 + interpolate(curve.values, DESCENDANT_RATE, timeMs)
-                + UNCONDITIONAL_TAIL_SHARE * getTailRate(head, timeMs);
+                + UNCONDITIONAL_TAIL_SHARE * getTailRate(head, getBodyOdds(head, timeMs));
     }
 
     /** Returns the cost rate of the deciding builds of the dependents of {@code head} finishing after {@code timeMs}. */
@@ -125,7 +126,7 @@ final class DelayCostModel {
     void initializeCurve(Head head) {
         int recentCount = 0;
         for (Head dependency : head.dependencies) {
-            recentCount += head.change.getAcceptedAtMs() - dependency.change.getAcceptedAtMs() < timeScaleMs ? 1 : 0;
+            recentCount += head.acceptedAtMs - dependency.acceptedAtMs < timeScaleMs ? 1 : 0;
         }
         head.delayCurve.expectedArrivalCount = recentCount + 0.5;
         computeForward(head);
@@ -136,6 +137,9 @@ final class DelayCostModel {
         double[] values = head.delayCurve.values;
         Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 1);
         for (Head dependency : head.dependencies) {
+            if (!dependency.delayCurve.blocking) {
+                continue;
+            }
             double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
                 double direct = values[UNBLOCKED + point] * other[READY + point];
@@ -144,14 +148,22 @@ final class DelayCostModel {
                 values[UNBLOCKED + point] = direct < indirect ? direct : indirect;
             }
         }
+        ReadinessForecast forecast = head.delayCurve.forecast;
+        double bodyOdds = getBodyOdds(head, getGridTimeMs(0));
+        double ready = 0;
         for (int point = 0; point < POINT_COUNT; point++) {
-            double timeMs = getGridTimeMs(point);
-            values[READY + point] = MIN_READY_PROBABILITY
-                    + (1 - MIN_READY_PROBABILITY)
-                            * head.delayCurve.forecast.getReadyProbability(timeMs, FORECAST_SPREAD * timeScaleMs);
-            values[UNBLOCKED + point] = Math.max(1e-30, values[UNBLOCKED + point] * values[READY + point]);
-            values[OWN_RATE + point] = values[UNBLOCKED + point] * (BASE_RATE + getTailRate(head, timeMs));
+            if (ready < 1) {
+                ready = MIN_READY_PROBABILITY
+                        + (1 - MIN_READY_PROBABILITY)
+                                * forecast.getReadyProbability(getGridTimeMs(point), FORECAST_SPREAD * timeScaleMs);
+            }
+            double unblocked = Bounds.max(1e-30, values[UNBLOCKED + point] * ready);
+            values[READY + point] = ready;
+            values[UNBLOCKED + point] = unblocked;
+            values[OWN_RATE + point] = unblocked * (BASE_RATE + getTailRate(head, bodyOdds));
+            bodyOdds *= BODY_ODDS_FACTOR_PER_STEP;
         }
+        head.delayCurve.blocking = values[UNBLOCKED] < 1;
     }
 
     private void computeBackward(Head head) {
@@ -170,13 +182,14 @@ final class DelayCostModel {
         }
     }
 
-    /** Returns the cost rate of the latency of {@code head} at {@code timeMs}, beyond {@link #BASE_RATE}. */
-    private double getTailRate(Head head, double timeMs) {
-        if (head.change.isUrgent()) {
-            return URGENT_RATE;
-        }
-        double latencyMs = timeMs - head.change.getAcceptedAtMs();
-        return maxTailRate / (1 + Math.exp((tailLatencyMs - latencyMs) / (TAIL_WIDTH * timeScaleMs)));
+    /** Returns the cost rate of the latency of {@code head}, beyond {@link #BASE_RATE}. */
+    private double getTailRate(Head head, double bodyOdds) {
+        return head.urgent ? URGENT_RATE : maxTailRate / (1 + bodyOdds);
+    }
+
+    /** Returns the odds that the latency of {@code head} at {@code timeMs} is in the distribution's body, not its tail. */
+    private double getBodyOdds(Head head, double timeMs) {
+        return Math.exp((tailLatencyMs - (timeMs - head.acceptedAtMs)) / (TAIL_WIDTH * timeScaleMs));
     }
 
     private double getGridTimeMs(int point) {
@@ -185,8 +198,8 @@ final class DelayCostModel {
 
     /** Interpolates {@code series} at {@code timeMs}, conditional on the head's own readiness. */
     private double interpolate(double[] values, int series, double timeMs) {
-        double position = Math.max(
-                0, Math.min(POINT_COUNT - 1, ((timeMs - gridOriginMs) / timeScaleMs - GRID_START) / GRID_STEP));
+        double position = Bounds.max(
+                0, Bounds.min(POINT_COUNT - 1, ((timeMs - gridOriginMs) / timeScaleMs - GRID_START) / GRID_STEP));
         int lower = Math.min(POINT_COUNT - 2, (int) position);
         double fraction = position - lower;
         return (1 - fraction) * values[series + lower] / values[READY + lower]

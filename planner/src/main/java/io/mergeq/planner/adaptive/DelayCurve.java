@@ -21,6 +21,9 @@ final class DelayCurve {
     /** One array, so that a pass reads 128 consecutive bytes per edge. */
     final double[] values = new double[4 * POINT_COUNT];
 
+    /** Whether {@link #UNBLOCKED} is below 1 anywhere. Otherwise the head changes no curve of its dependents. */
+    boolean blocking;
+
     ReadinessForecast forecast = ReadinessForecast.READY;
 
     /** The number of new dependents that are expected during one mean build duration. */

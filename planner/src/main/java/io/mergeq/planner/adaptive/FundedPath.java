@@ -31,9 +31,9 @@ final class FundedPath {
     int failureCount;
     double earliestFinishMs = Double.POSITIVE_INFINITY;
 
-    FundedPath(List<Head> excluded, double probability, double correctedProbability, double clarity) {
+    FundedPath(List<Head> excluded, long key, double probability, double correctedProbability, double clarity) {
         this.excluded = excluded;
-        this.key = Head.computePathKey(excluded);
+        this.key = key;
         this.probability = probability;
         this.correctedProbability = correctedProbability;
         this.clarity = clarity;

@@ -26,6 +26,7 @@ final class Head {
     final PendingChange change;
     final ChangeId id;
     final long sequence;
+    final long acceptedAtMs;
     final ChangeBelief belief;
     final List<Head> dependencies;
 
@@ -54,6 +55,7 @@ final class Head {
     /** The builds proposed in the latest round that have not been applied yet. */
     int proposedBuildCount;
 
+    boolean urgent;
     boolean oldest;
     boolean suspect;
     boolean resolved;
@@ -77,6 +79,8 @@ final class Head {
         this.id = change.getId();
         this.belief = belief;
         this.sequence = change.getSequence();
+        this.acceptedAtMs = change.getAcceptedAtMs();
+        this.urgent = change.isUrgent();
         this.dependencies = dependencies;
         this.sharedFractions = new DoubleArrayList(dependencies.size());
         dependencies.forEach(dependency -> sharedFractions.add(belief.getSharedFraction(dependency.belief)));
@@ -130,9 +134,9 @@ final class Head {
     boolean publishProbability() {
         double unblamed = 1 - belief.getBlameProbability();
         double sound = unblamed - (unblamed - belief.getSoundProbability()) * untestedRiskFactor;
-        double own = Math.max(MIN_PROBABILITY, Math.min(1 - MIN_PROBABILITY, sound * (1 - cancelProbability)));
+        double own = Bounds.max(MIN_PROBABILITY, Bounds.min(1 - MIN_PROBABILITY, sound * (1 - cancelProbability)));
         suspect = SuspectGroups.isSuspect(this);
-        double joint = Math.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
+        double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1 && !differs(own, ownProbability) && !differs(joint, landProbability)) {
             return false;
         }
@@ -145,6 +149,7 @@ final class Head {
 
     private static boolean differs(double left, double right) {
         return Math.abs(left - right)
-                > ABSOLUTE_TOLERANCE + RELATIVE_TOLERANCE * Math.min(Math.min(left, right), 1 - Math.max(left, right));
+                > ABSOLUTE_TOLERANCE
+                        + RELATIVE_TOLERANCE * Bounds.min(Bounds.min(left, right), 1 - Bounds.max(left, right));
     }
 }

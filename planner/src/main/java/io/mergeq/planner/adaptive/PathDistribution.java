@@ -17,6 +17,9 @@ final class PathDistribution {
     private final PathStream<Head> paths;
     private final List<JointOutcomes<Head>> jointOutcomes = new ArrayList<>(0);
 
+    /** Whether no dependency is stacked or a suspect, which is the usual case. */
+    private final boolean independent;
+
     /** The dependencies on which another one, or the head, is stacked. */
     private Set<Head> parents = Set.of();
 
@@ -27,6 +30,22 @@ final class PathDistribution {
     private double allLandScore;
 
     PathDistribution(Head head, List<Head> dependencies) {
+        List<DependencyOutcomes<Head>> singles = new ArrayList<>(dependencies.size());
+        boolean hasStack = head.parent != null;
+        int suspectCount = 0;
+        double score = 0;
+        for (Head dependency : dependencies) {
+            hasStack |= dependency.parent != null;
+            suspectCount += dependency.suspect ? 1 : 0;
+            singles.add(dependency.getOutcomes());
+            score += dependency.getOutcomes().getLandScore();
+        }
+        this.independent = !hasStack && suspectCount < 2;
+        this.allLandScore = independent ? score : 0;
+        this.paths = new PathStream<>(independent ? singles : createCorrelatedFactors(head, dependencies));
+    }
+
+    private List<OutcomeStream<Head>> createCorrelatedFactors(Head head, List<Head> dependencies) {
         List<Head> suspects = new ArrayList<>(0);
         boolean hasStack = head.parent != null;
         for (Head dependency : dependencies) {
@@ -58,7 +77,7 @@ final class PathDistribution {
         List<OutcomeStream<Head>> factors =
                 hasStack ? StackOutcomes.groupByStack(singles, this::findUncertainParent) : new ArrayList<>(singles);
         factors.addAll(jointOutcomes);
-        this.paths = new PathStream<>(factors);
+        return factors;
     }
 
     /** Returns the excluded dependencies of the path at {@code rank}, or null if its score is below {@code minScore}. */
@@ -72,11 +91,18 @@ final class PathDistribution {
         return excluded;
     }
 
-    double getProbability(List<Head> excluded) {
+    double getScore(List<Head> excluded) {
         double score = allLandScore;
+        if (independent) {
+            for (Head dependency : excluded) {
+                score += dependency.getOutcomes().getNotLandScore()
+                        - dependency.getOutcomes().getLandScore();
+            }
+            return score;
+        }
         for (Head dependency : excluded) {
             if (ancestors.contains(dependency)) {
-                return 0;
+                return Double.NEGATIVE_INFINITY;
             }
             if (!jointMembers.contains(dependency)) {
                 DependencyOutcomes<Head> outcomes = getOutcomes(dependency);
@@ -87,7 +113,7 @@ final class PathDistribution {
         for (JointOutcomes<Head> outcomes : jointOutcomes) {
             score += outcomes.getScore(excluded);
         }
-        return Math.min(1, Math.exp(score));
+        return score < 0 ? score : 0;
     }
 
     private void findStacks(Head head, List<Head> dependencies) {

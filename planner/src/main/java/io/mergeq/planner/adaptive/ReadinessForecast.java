@@ -38,7 +38,7 @@ record ReadinessForecast(
         return new ReadinessForecast(
                 decidedProbability,
                 runningProbability,
-                nowMs + weightedRemainingMs / Math.max(1e-9, runningProbability),
+                nowMs + weightedRemainingMs / Bounds.max(1e-9, runningProbability),
                 nextProbability,
                 nextFinishMs,
                 nextFinishMs + estimateEvidenceWaitMs(head, nowMs, timeScaleMs));
@@ -46,8 +46,8 @@ record ReadinessForecast(
 
     /** Returns the probability that the deciding build has finished by {@code timeMs}. */
     double getReadyProbability(double timeMs, double spreadMs) {
-        double laterProbability = Math.max(0, 1 - decidedProbability - runningProbability - nextProbability);
-        return Math.min(
+        double laterProbability = Bounds.max(0, 1 - decidedProbability - runningProbability - nextProbability);
+        return Bounds.min(
                 1,
                 decidedProbability
                         + runningProbability * computeRamp((timeMs - runningFinishMs) / spreadMs)
@@ -60,15 +60,15 @@ record ReadinessForecast(
         double totalUncertainty = 1e-9;
         double weightedWaitMs = 0;
         for (Head dependency : head.dependencies) {
-            double uncertainty = Math.min(dependency.getLandProbability(), 1 - dependency.getLandProbability());
+            double uncertainty = Bounds.min(dependency.getLandProbability(), 1 - dependency.getLandProbability());
             totalUncertainty += uncertainty;
-            weightedWaitMs += uncertainty * Math.max(0, Math.min(timeScaleMs, dependency.nextResultAtMs - nowMs));
+            weightedWaitMs += uncertainty * Bounds.max(0, Bounds.min(timeScaleMs, dependency.nextResultAtMs - nowMs));
         }
         return EVIDENCE_WAIT_FACTOR * weightedWaitMs / totalUncertainty * (1 + Math.log1p(totalUncertainty));
     }
 
     /** The distribution function of an error that is uniform between -0.5 and 0.5. */
     private static double computeRamp(double value) {
-        return Math.max(0, Math.min(1, 0.5 + value));
+        return Bounds.max(0, Bounds.min(1, 0.5 + value));
     }
 }

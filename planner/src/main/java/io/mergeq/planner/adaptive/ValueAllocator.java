@@ -22,8 +22,6 @@ final class ValueAllocator {
     static final double MIN_PRICE = 0.12;
 
     private static final double MAX_PRICE = 12;
-    private static final double LOG_MIN_PRICE = Math.log(MIN_PRICE);
-    private static final double LOG_PRICE_RANGE = Math.log(MAX_PRICE / MIN_PRICE);
 
     /** The price rises from its minimum to its maximum over this last share of the slots. */
     private static final double RESERVE_SHARE = 0.03;
@@ -44,7 +42,7 @@ final class ValueAllocator {
     }
 
     void updateHead(Head head, CandidateStream stream) {
-        candidates.setPriority(head.fundingEntry, Math.log(stream.getBestValue()));
+        candidates.setPriority(head.fundingEntry, stream.getBestValue());
         runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
     }
 
@@ -65,17 +63,17 @@ final class ValueAllocator {
         int freeCount = ledger.getFreeSlotCount();
         int capacity = Math.max(1, freeCount + ledger.getChargedBuilds().size());
         for (; freeCount > 0; freeCount--) {
-            Head head = findBestAbove(candidates, getLogPrice(freeCount, capacity), evaluator);
+            Head head = findBestAbove(candidates, getPrice(freeCount, capacity), evaluator);
             if (head == null) {
                 break;
             }
             CandidateStream stream = Objects.requireNonNull(head.candidates);
             commands.add(stream.takeBest());
-            candidates.setPriority(head.fundingEntry, Math.log(stream.getBestValue()));
+            candidates.setPriority(head.fundingEntry, stream.getBestValue());
             head.proposedBuildCount++;
             fundedHeads.accept(head);
         }
-        meanLogPrice += (getLogPrice(freeCount, capacity) - meanLogPrice) / (2.0 * capacity + 10);
+        meanLogPrice += (Math.log(getPrice(freeCount, capacity)) - meanLogPrice) / (2.0 * capacity + 10);
         addPreemptions(ledger, freeCount + cancellingCount, capacity, evaluator, commands);
         return commands;
     }
@@ -83,18 +81,18 @@ final class ValueAllocator {
     private void addPreemptions(
             SlotLedger ledger, int soonFreeCount, int capacity, Consumer<Head> evaluator, List<Command> commands) {
         // While a lowered budget drains, a preempted build frees no slot.
-        Head waiting = capacity > ledger.getBudget() ? null : findBestAbove(candidates, LOG_MIN_PRICE, evaluator);
-        double logDemand = waiting == null ? LOG_MIN_PRICE : waiting.fundingEntry.getPriority();
+        Head waiting = capacity > ledger.getBudget() ? null : findBestAbove(candidates, MIN_PRICE, evaluator);
+        double demand = waiting == null ? MIN_PRICE : waiting.fundingEntry.getPriority();
         int freeCount = soonFreeCount;
         while (true) {
-            double price = Math.exp(freeCount == 0 ? logDemand : Math.min(logDemand, getLogPrice(freeCount, capacity)));
-            Head head = findBestAbove(runningBuilds, -Math.exp(logDemand) / PREEMPTION_HYSTERESIS, evaluator);
+            double price = freeCount == 0 ? demand : Math.min(demand, getPrice(freeCount, capacity));
+            Head head = findBestAbove(runningBuilds, -demand / PREEMPTION_HYSTERESIS, evaluator);
             if (head == null) {
                 return;
             }
             // The slots that will soon be free lower the price, unless enough better candidates wait to take them all.
             double requiredValue = -head.preemptionEntry.getPriority() * PREEMPTION_HYSTERESIS;
-            if (requiredValue >= price && candidates.countAbove(Math.log(requiredValue), freeCount + 1) <= freeCount) {
+            if (requiredValue >= price && candidates.countAbove(requiredValue, freeCount + 1) <= freeCount) {
                 return;
             }
             runningBuilds.removeEntry(head.preemptionEntry);
@@ -120,8 +118,8 @@ final class ValueAllocator {
         return null;
     }
 
-    private static double getLogPrice(int freeCount, int capacity) {
-        double scarcity = Math.max(0, 1 - freeCount / (RESERVE_SHARE * capacity));
-        return LOG_MIN_PRICE + scarcity * LOG_PRICE_RANGE;
+    private static double getPrice(int freeCount, int capacity) {
+        double reserve = RESERVE_SHARE * capacity;
+        return freeCount >= reserve ? MIN_PRICE : MIN_PRICE * Math.pow(MAX_PRICE / MIN_PRICE, 1 - freeCount / reserve);
     }
 }

@@ -1,7 +1,6 @@
 package io.mergeq.planner.enumeration;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +23,19 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
         }
     }
 
-    private final List<E> entries = new ArrayList<>();
+    private static final int INITIAL_CAPACITY = 64;
+
+    private Entry[] entries = new Entry[INITIAL_CAPACITY];
+
+    /** A copy of the entries' priorities, so that a comparison reads no entry unless they are equal. */
+    private double[] priorities = new double[INITIAL_CAPACITY];
+
+    private int size;
     private long comparisonCount;
 
+    @SuppressWarnings("unchecked") // Only setPriority adds entries.
     public @Nullable E peekBest() {
-        return entries.isEmpty() ? null : entries.get(0);
+        return size == 0 ? null : (E) entries[0];
     }
 
     /** Returns the number of entries whose priority exceeds {@code threshold}, up to {@code limit}, in that much time. */
@@ -37,7 +44,7 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
     }
 
     private int countSubtreeAbove(int index, double threshold, int limit) {
-        if (limit <= 0 || index >= entries.size() || entries.get(index).getPriority() <= threshold) {
+        if (limit <= 0 || index >= size || priorities[index] <= threshold) {
             return 0;
         }
         int count = 1 + countSubtreeAbove(2 * index + 1, threshold, limit - 1);
@@ -52,11 +59,11 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
         }
         Entry entry = element;
         entry.priority = priority;
-        if (entry.heapIndex < 0) {
-            entry.heapIndex = entries.size();
-            entries.add(element);
+        if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size);
+            priorities = Arrays.copyOf(priorities, 2 * size);
         }
-        restoreOrder(element, entry.heapIndex);
+        restoreOrder(entry, entry.heapIndex < 0 ? size++ : entry.heapIndex);
     }
 
     public void removeEntry(E element) {
@@ -66,43 +73,51 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
             return;
         }
         entry.heapIndex = -1;
-        E last = entries.remove(entries.size() - 1);
-        if (index < entries.size()) {
-            restoreOrder(last, index);
+        if (index < --size) {
+            restoreOrder(entries[size], index);
         }
+        Arrays.fill(entries, size, size + 1, null);
     }
 
     long getComparisonCount() {
         return comparisonCount;
     }
 
-    /** Sifts {@code element} up or down from {@code startIndex}. */
-    private void restoreOrder(E element, int startIndex) {
+    /** Sifts {@code entry} up or down from {@code startIndex}. */
+    private void restoreOrder(Entry entry, int startIndex) {
+        double priority = entry.priority;
         int index = startIndex;
-        while (index > 0 && hasPrecedence(element, entries.get((index - 1) / 2))) {
-            storeEntry(entries.get((index - 1) / 2), index);
-            index = (index - 1) / 2;
+        while (index > 0 && !hasPrecedence((index - 1) / 2, priority, entry)) {
+            index = moveEntry((index - 1) / 2, index);
         }
-        for (int child = 2 * index + 1; child < entries.size(); child = 2 * index + 1) {
-            if (child + 1 < entries.size() && hasPrecedence(entries.get(child + 1), entries.get(child))) {
-                child++;
+        for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
+            if (child + 1 < size) {
+                child += hasPrecedence(child + 1, priorities[child], entries[child]) ? 1 : 0;
             }
-            if (!hasPrecedence(entries.get(child), element)) {
+            if (!hasPrecedence(child, priority, entry)) {
                 break;
             }
-            storeEntry(entries.get(child), index);
-            index = child;
+            index = moveEntry(child, index);
         }
-        storeEntry(element, index);
+        storeEntry(index, priority, entry);
     }
 
-    private void storeEntry(E element, int index) {
-        entries.set(index, element);
-        ((Entry) element).heapIndex = index;
+    /** Returns the index that has become vacant. */
+    private int moveEntry(int sourceIndex, int targetIndex) {
+        storeEntry(targetIndex, priorities[sourceIndex], entries[sourceIndex]);
+        return sourceIndex;
     }
 
-    private boolean hasPrecedence(Entry left, Entry right) {
+    private void storeEntry(int index, double priority, Entry entry) {
+        entries[index] = entry;
+        priorities[index] = priority;
+        entry.heapIndex = index;
+    }
+
+    private boolean hasPrecedence(int index, double otherPriority, Entry other) {
         comparisonCount++;
-        return left.priority != right.priority ? left.priority > right.priority : left.sequence < right.sequence;
+        return priorities[index] == otherPriority
+                ? entries[index].sequence < other.sequence
+                : priorities[index] > otherPriority;
     }
 }

@@ -7,6 +7,8 @@ public final class DependencyOutcomes<T> implements OutcomeStream<T> {
     private final T dependency;
     private final double landScore;
     private final double notLandScore;
+    private final double bestScore;
+    private final double worstScore;
 
     public DependencyOutcomes(T dependency, double landProbability) {
         if (!(landProbability >= 0 && landProbability <= 1)) {
@@ -15,6 +17,8 @@ public final class DependencyOutcomes<T> implements OutcomeStream<T> {
         this.dependency = dependency;
         this.landScore = Math.log(landProbability);
         this.notLandScore = Math.log(1 - landProbability);
+        this.bestScore = Math.max(landScore, notLandScore);
+        this.worstScore = Math.min(landScore, notLandScore);
     }
 
     public T getDependency() {
@@ -34,7 +38,7 @@ public final class DependencyOutcomes<T> implements OutcomeStream<T> {
         if (rank > 1) {
             return Double.NEGATIVE_INFINITY;
         }
-        return isLandedAt(rank) ? landScore : notLandScore;
+        return rank == 0 ? bestScore : worstScore;
     }
 
     @Override

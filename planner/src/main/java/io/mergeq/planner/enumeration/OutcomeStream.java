@@ -11,6 +11,11 @@ public interface OutcomeStream<T> {
     /** Returns the log probability of the outcome at {@code rank}, or negative infinity past the last outcome. */
     double getScore(int rank);
 
+    /** Returns the amount by which the score at {@code rank} is below the best score. */
+    default double getLoss(int rank) {
+        return Math.abs(getScore(0) - getScore(rank));
+    }
+
     /** Passes to {@code consumer} each dependency that does not land in the outcome at {@code rank}. */
     void forEachExcluded(int rank, Consumer<? super T> consumer);
 

@@ -1,11 +1,8 @@
 package io.mergeq.planner.enumeration;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,21 +16,18 @@ import org.jspecify.annotations.Nullable;
  * O(k log k) after the sort, however many factors there are. Equal scores are ordered by creation.
  */
 public final class PathStream<T> implements OutcomeStream<T> {
-    private static final int MAX_LAZILY_SORTED_COUNT = 15;
 
     private final List<? extends OutcomeStream<T>> factors;
     private final double bestScore;
 
     /** The combinations of rank 1 and up that have been enumerated. */
-    private final List<Deviation> enumerated = new ArrayList<>();
+    private final List<Deviation> enumerated = new ArrayList<>(4);
 
     /** The ascending indexes of the factors that may exclude a dependency at rank 0. */
     private final IntArrayList excludingFactors = new IntArrayList();
 
-    private int[] factorOrder = IntArrays.EMPTY_ARRAY;
-    private @Nullable PriorityQueue<Deviation> frontier;
-    private double[] firstLosses = DoubleArrays.EMPTY_ARRAY;
-    private int sortedCount;
+    private @Nullable FactorOrder order;
+    private @Nullable Deviation frontier;
     private int createdCount;
     private int expandedCount;
     private long comparisonCount;
@@ -56,7 +50,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
         if (rank == 0) {
             return bestScore;
         }
-        return enumerateThrough(rank) ? bestScore - enumerated.get(rank - 1).totalLoss() : Double.NEGATIVE_INFINITY;
+        return enumerateThrough(rank) ? bestScore - enumerated.get(rank - 1).totalLoss : Double.NEGATIVE_INFINITY;
     }
 
     @Override
@@ -67,12 +61,12 @@ public final class PathStream<T> implements OutcomeStream<T> {
         int position = 0;
         while (deviation != null || position < excludingFactors.size()) {
             int excluding = position < excludingFactors.size() ? excludingFactors.getInt(position) : Integer.MAX_VALUE;
-            if (deviation == null || excluding < getFactorIndex(deviation)) {
+            if (deviation == null || excluding < deviation.factorIndex) {
                 factors.get(excluding).forEachExcluded(0, consumer);
                 position++;
             } else {
-                int index = getFactorIndex(deviation);
-                factors.get(index).forEachExcluded(deviation.factorRank(), consumer);
+                int index = deviation.factorIndex;
+                factors.get(index).forEachExcluded(deviation.factorRank, consumer);
                 position += index == excluding ? 1 : 0;
                 deviation = findNextDeviation(last, index);
             }
@@ -87,105 +81,75 @@ public final class PathStream<T> implements OutcomeStream<T> {
     /** Returns the deviation with the least factor index above {@code factorIndex}. Rank k has O(log k) deviations. */
     private @Nullable Deviation findNextDeviation(@Nullable Deviation last, int factorIndex) {
         Deviation next = null;
-        for (Deviation deviation = last; deviation != null; deviation = deviation.previous()) {
-            int index = getFactorIndex(deviation);
-            if (index > factorIndex && (next == null || index < getFactorIndex(next))) {
+        for (Deviation deviation = last; deviation != null; deviation = deviation.previous) {
+            int index = deviation.factorIndex;
+            if (index > factorIndex && (next == null || index < next.factorIndex)) {
                 next = deviation;
             }
         }
         return next;
     }
 
-    private int getFactorIndex(Deviation deviation) {
-        return factorOrder[deviation.orderIndex()];
-    }
-
     private boolean enumerateThrough(int rank) {
-        PriorityQueue<Deviation> heap = frontier;
-        if (heap == null) {
-            sortFactors();
-            heap = new PriorityQueue<>(this::compareDeviations);
-            frontier = heap;
-            offerDeviation(heap, null, 0, 1);
+        FactorOrder factorOrder = order;
+        if (factorOrder == null) {
+            factorOrder = new FactorOrder(factors);
+            order = factorOrder;
+            offerFirstDeviation(factorOrder, null, 0);
         }
         while (enumerated.size() < rank) {
             // Successors are created only on demand, so that nested streams never look ahead of the requested rank.
             if (expandedCount < enumerated.size()) {
-                offerSuccessors(heap, enumerated.get(expandedCount++));
+                offerSuccessors(factorOrder, enumerated.get(expandedCount++));
             }
-            Deviation best = heap.poll();
+            Deviation best = frontier;
             if (best == null) {
                 return false;
             }
+            frontier = mergeHeaps(best.left, best.right);
             enumerated.add(best);
         }
         return true;
     }
 
-    private void offerSuccessors(PriorityQueue<Deviation> heap, Deviation last) {
-        offerDeviation(heap, last.previous(), last.orderIndex(), last.factorRank() + 1);
-        if (last.factorRank() == 1) {
-            offerDeviation(heap, last.previous(), last.orderIndex() + 1, 1);
+    private void offerSuccessors(FactorOrder factorOrder, Deviation last) {
+        int nextRank = last.factorRank + 1;
+        offerDeviation(
+                last.previous,
+                last.position,
+                last.factorIndex,
+                nextRank,
+                factors.get(last.factorIndex).getLoss(nextRank));
+        if (last.factorRank == 1) {
+            offerFirstDeviation(factorOrder, last.previous, last.position + 1);
         }
-        offerDeviation(heap, last, last.orderIndex() + 1, 1);
+        offerFirstDeviation(factorOrder, last, last.position + 1);
+    }
+
+    private void offerFirstDeviation(FactorOrder factorOrder, @Nullable Deviation previous, int position) {
+        if (position < factors.size()) {
+            offerDeviation(
+                    previous, position, factorOrder.getFactorIndex(position), 1, factorOrder.getFirstLoss(position));
+        }
     }
 
     private void offerDeviation(
-            PriorityQueue<Deviation> heap, @Nullable Deviation previous, int orderIndex, int factorRank) {
-        if (orderIndex == factorOrder.length) {
-            return;
-        }
-        sortThrough(orderIndex);
-        int factorIndex = factorOrder[orderIndex];
-        double loss = factorRank == 1 ? firstLosses[factorIndex] : getLoss(factorIndex, factorRank);
+            @Nullable Deviation previous, int position, int factorIndex, int factorRank, double loss) {
         if (loss < Double.POSITIVE_INFINITY) {
-            double totalLoss = previous == null ? loss : previous.totalLoss() + loss;
-            heap.add(new Deviation(previous, orderIndex, factorRank, totalLoss, createdCount++));
+            frontier = mergeHeaps(
+                    frontier, new Deviation(previous, position, factorIndex, factorRank, loss, createdCount++));
         }
     }
 
-    private double getLoss(int factorIndex, int factorRank) {
-        OutcomeStream<T> factor = factors.get(factorIndex);
-        return factor.getScore(0) - factor.getScore(factorRank);
-    }
-
-    private void sortFactors() {
-        firstLosses = new double[factors.size()];
-        factorOrder = new int[factors.size()];
-        for (int index = 0; index < factorOrder.length; index++) {
-            factorOrder[index] = index;
-            firstLosses[index] = getLoss(index, 1);
+    /** Merges two leftist heaps. Their nodes are the deviations themselves, so a stream allocates no other storage. */
+    private @Nullable Deviation mergeHeaps(@Nullable Deviation first, @Nullable Deviation second) {
+        if (first == null || second == null) {
+            return first == null ? second : first;
         }
-        if (factorOrder.length > MAX_LAZILY_SORTED_COUNT) {
-            DoubleArrays.quickSortIndirect(factorOrder, firstLosses);
-            sortedCount = factorOrder.length;
-        }
-    }
-
-    /** Continues a stable selection sort. Most streams use only their first few factors. */
-    private void sortThrough(int orderIndex) {
-        for (; sortedCount <= orderIndex; sortedCount++) {
-            int least = sortedCount;
-            double leastLoss = firstLosses[factorOrder[least]];
-            for (int index = least + 1; index < factorOrder.length; index++) {
-                if (firstLosses[factorOrder[index]] < leastLoss) {
-                    least = index;
-                    leastLoss = firstLosses[factorOrder[index]];
-                }
-            }
-            int factorIndex = factorOrder[least];
-            System.arraycopy(factorOrder, sortedCount, factorOrder, sortedCount + 1, least - sortedCount);
-            factorOrder[sortedCount] = factorIndex;
-        }
-    }
-
-    private int compareDeviations(Deviation left, Deviation right) {
         comparisonCount++;
-        int order = Double.compare(left.totalLoss(), right.totalLoss());
-        return order != 0 ? order : Integer.compare(left.creationIndex(), right.creationIndex());
+        boolean isFirstRoot = first.hasPrecedenceOver(second);
+        Deviation root = isFirstRoot ? first : second;
+        root.replaceRightChild(mergeHeaps(root.right, isFirstRoot ? second : first));
+        return root;
     }
-
-    /** The last deviation of a combination, linked to the deviations before it. */
-    private record Deviation(
-            @Nullable Deviation previous, int orderIndex, int factorRank, double totalLoss, int creationIndex) {}
 }

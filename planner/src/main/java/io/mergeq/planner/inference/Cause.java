@@ -47,6 +47,11 @@ final class Cause {
         this.priorProbability = priorProbability;
     }
 
+    /** Returns the cause that needs this conflict's partner, on the same targets. */
+    Cause createPrerequisite(double probability) {
+        return new Cause(owner, Kind.PREREQUISITE, partner, targets, probability);
+    }
+
     /** Returns the probability before the evidence of failed builds, which is 0 once the cause is ruled out. */
     double getPriorProbability() {
         return priorProbability;
@@ -69,11 +74,10 @@ final class Cause {
 
     /** Returns the probability that this cause, if real, is active on the tree that its owner would land on. */
     double getHarmProbability() {
-        return switch (kind) {
-            case DEFECT -> 1;
-            case CONFLICT -> partner.getSoundProbability();
-            case PREREQUISITE -> 1 - partner.getSoundProbability();
-        };
+        if (kind == Kind.DEFECT) {
+            return 1;
+        }
+        return kind == Kind.CONFLICT ? partner.getSoundProbability() : 1 - partner.getSoundProbability();
     }
 
     int getFirstTargetIndex() {

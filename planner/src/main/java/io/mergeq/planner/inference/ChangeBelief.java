@@ -28,7 +28,7 @@ public final class ChangeBelief {
 
     final ChangeSpec spec;
     final BitSet allTargets = new BitSet();
-    final List<Cause> causes = new ArrayList<>();
+    final List<Cause> causes;
 
     /** The conflicts and prerequisites of dependents that have this change as their partner. */
     final List<Cause> partnerCauses = new ArrayList<>();
@@ -43,7 +43,7 @@ public final class ChangeBelief {
     final List<FailureGroup> ownFailureGroups = new ArrayList<>(0);
 
     /** The prerequisites that no failed build has exercised. They are too unlikely to affect any probability. */
-    final List<Cause> dormantPrerequisites = new ArrayList<>();
+    final List<Cause> dormantPrerequisites;
 
     /** The build of the newest {@link BuildTree} that includes this change. */
     long latestTreeBuildId = -1;
@@ -66,6 +66,8 @@ public final class ChangeBelief {
 
     ChangeBelief(ChangeSpec spec, int dependencyCount, Collection<ChangeBelief> staleBeliefs) {
         this.spec = spec;
+        this.causes = new ArrayList<>(dependencyCount + 1);
+        this.dormantPrerequisites = new ArrayList<>(dependencyCount);
         this.sharedTargets = new IdentityHashMap<>(dependencyCount);
         this.staleBeliefs = staleBeliefs;
         allTargets.set(0, spec.targets().size());

@@ -98,13 +98,12 @@ public final class OutcomeModel {
                 BitSet targets = shared.inDependent();
                 belief.addCause(new Cause(
                         belief, Cause.Kind.CONFLICT, dependency, targets, conflictProbability / partnerCount));
-                belief.dormantPrerequisites.add(new Cause(
-                        belief,
-                        Cause.Kind.PREREQUISITE,
-                        dependency,
-                        targets,
-                        priors.getPrerequisiteProbability() / partnerCount));
             }
+        }
+        // A separate loop keeps the conflicts, which are read far more often, adjacent in memory.
+        double prerequisiteProbability = priors.getPrerequisiteProbability() / partnerCount;
+        for (Cause conflict : belief.causes.subList(1, belief.causes.size())) {
+            belief.dormantPrerequisites.add(conflict.createPrerequisite(prerequisiteProbability));
         }
         return belief;
     }
