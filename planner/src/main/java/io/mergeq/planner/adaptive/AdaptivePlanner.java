@@ -145,14 +145,14 @@ public final class AdaptivePlanner implements Planner {
 
     private void restoreBuilds(Head head) {
         for (Build build : head.change.getConclusiveBuilds()) {
-            head.builds.add(new TrackedBuild(build, head));
+            head.addBuild(build);
             if (isSelfContained(build.getRecord())) {
                 observeResult(
                         build.getSpec(),
                         Objects.requireNonNull(build.getRecord().completion()).report());
             }
         }
-        head.change.getRunningBuilds().forEach(build -> head.builds.add(new TrackedBuild(build, head)));
+        head.change.getRunningBuilds().forEach(head::addBuild);
     }
 
     /** Returns whether the result of {@code build} can be interpreted without the changes that have left the queue. */
@@ -190,7 +190,7 @@ public final class AdaptivePlanner implements Planner {
         if (head == null || build == null) {
             return;
         }
-        head.builds.add(new TrackedBuild(build, head));
+        head.addBuild(build);
         if (head.proposedBuildCount > 0) {
             head.proposedBuildCount--;
         } else {
@@ -216,7 +216,7 @@ public final class AdaptivePlanner implements Planner {
 
     private void updateBeliefs() {
         model.updateBeliefs(belief -> {
-            Head head = Objects.requireNonNull(graph.findHead(belief.getId()));
+            Head head = graph.getHead(belief);
             schedule.addDrift(head, 3 * publishProbability(head));
             failures.scheduleCheck(head);
         });
@@ -284,7 +284,8 @@ public final class AdaptivePlanner implements Planner {
         head.cancelProbability = getCancelProbability(head, roundTimeMs);
         publishProbability(head);
         head.markEvaluated(roundTimeMs);
-        head.durationMs = durations.predictDurationMs(head.change, roundTimeMs);
+        head.durationMs =
+                head.everFunded ? durations.predictDurationMs(head.change, roundTimeMs) : durations.getMeanMs();
         CandidateStream stream = new CandidateStream(head, costs, durations, roundTimeMs);
         head.candidates = stream;
         head.delayCurve.forecast = ReadinessForecast.of(head, stream.getPaths(), roundTimeMs, costs.getTimeScaleMs());

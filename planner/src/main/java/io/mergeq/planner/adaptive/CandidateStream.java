@@ -6,7 +6,6 @@ import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
 import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ final class CandidateStream {
         this.durations = durations;
         head.untestedRiskFactor = 1;
         this.scope = FailureScope.find(head);
-        this.distribution = new PathDistribution(head, head.dependencies);
+        this.distribution = new PathDistribution(head);
         this.valuation = new BuildValuation(head, costs, nowMs);
         head.nextResultAtMs = Double.POSITIVE_INFINITY;
         for (TrackedBuild tracked : head.builds) {
@@ -87,14 +86,10 @@ final class CandidateStream {
         FundedPath path = bestPath;
         BuildKind kind =
                 path == null ? BuildKind.PROBE : path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
-        List<Head> excluded = path == null ? List.of() : path.excluded;
-        ChangeId[] excludedIds = new ChangeId[excluded.size()];
-        for (int index = 0; index < excludedIds.length; index++) {
-            excludedIds[index] = excluded.get(index).id;
-        }
+
         addBuild(path, kind, nowMs + head.durationMs);
         selectBest();
-        return new Command.FundBuild(head.id, kind, List.of(excludedIds));
+        return new Command.FundBuild(head.id, kind, path == null ? List.of() : path.getExcludedIds());
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.ChangeId;
 import java.util.List;
 
 /** One path of a head, and the builds that run it or have decided it. */
@@ -37,5 +38,13 @@ final class FundedPath {
         this.probability = probability;
         this.correctedProbability = correctedProbability;
         this.clarity = clarity;
+    }
+
+    List<ChangeId> getExcludedIds() {
+        return switch (excluded.size()) {
+            case 0 -> List.of();
+            case 1 -> List.of(excluded.get(0).id);
+            default -> excluded.stream().map(dependency -> dependency.id).toList();
+        };
     }
 }

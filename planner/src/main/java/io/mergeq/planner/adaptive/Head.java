@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.Build;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
@@ -20,6 +21,7 @@ final class Head {
     private static final double MIN_PROBABILITY = 1e-6;
     private static final double ABSOLUTE_TOLERANCE = 5e-4;
     private static final double RELATIVE_TOLERANCE = 0.15;
+    private static final int MAX_LINEAR_SEARCH_SIZE = 32;
 
     static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.sequence, right.sequence);
 
@@ -55,6 +57,7 @@ final class Head {
     /** The builds proposed in the latest round that have not been applied yet. */
     int proposedBuildCount;
 
+    boolean everFunded;
     boolean urgent;
     boolean oldest;
     boolean suspect;
@@ -102,7 +105,15 @@ final class Head {
     }
 
     int getDependencyIndex(Head dependency) {
-        return Collections.binarySearch(dependencies, dependency, QUEUE_ORDER);
+        // A linear search compares references, so it reads none of the other heads.
+        return dependencies.size() <= MAX_LINEAR_SEARCH_SIZE
+                ? dependencies.indexOf(dependency)
+                : Collections.binarySearch(dependencies, dependency, QUEUE_ORDER);
+    }
+
+    void addBuild(Build build) {
+        builds.add(new TrackedBuild(build, this));
+        everFunded = true;
     }
 
     void markEvaluated(long nowMs) {

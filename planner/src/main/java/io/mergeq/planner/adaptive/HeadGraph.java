@@ -3,10 +3,11 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
 import io.mergeq.planner.inference.ChangeBelief;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's mirror of the dependency graph. */
 final class HeadGraph {
-    private final Map<ChangeId, Head> heads = new LinkedHashMap<>();
+    private final Map<ChangeId, Head> heads = new Object2ObjectLinkedOpenHashMap<>();
+    private final IdentityHashMap<ChangeBelief, Head> headsByBelief = new IdentityHashMap<>();
 
     /** Returns the heads in queue order. */
     Collection<Head> getHeads() {
@@ -24,6 +26,10 @@ final class HeadGraph {
     @Nullable
     Head findHead(ChangeId id) {
         return heads.get(id);
+    }
+
+    Head getHead(ChangeBelief belief) {
+        return Objects.requireNonNull(headsByBelief.get(belief));
     }
 
     /** Adds {@code change}, after all of its dependencies. */
@@ -36,11 +42,13 @@ final class HeadGraph {
         Head head = new Head(change, belief, dependencies, parent == null ? null : heads.get(parent.getId()));
         dependencies.forEach(dependency -> dependency.dependents.add(head));
         heads.put(change.getId(), head);
+        headsByBelief.put(belief, head);
         return head;
     }
 
     void removeHead(Head head) {
-        heads.remove(head.change.getId());
+        heads.remove(head.id);
+        headsByBelief.remove(head.belief);
         head.resolved = true;
         head.dependencies.forEach(dependency -> removeFromSortedList(dependency.dependents, head));
         for (Head dependent : head.dependents) {

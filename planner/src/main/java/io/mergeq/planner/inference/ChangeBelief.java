@@ -243,12 +243,8 @@ public final class ChangeBelief {
         if (hasRuledOutCause) {
             causes.removeIf(cause -> cause.getPriorProbability() == 0);
         }
-        double unblamed = 1;
-        for (double blame : blameByGroup.values()) {
-            unblamed *= 1 - blame;
-        }
-        // Both are upper bounds: the product counts twice a cause that two groups share, the sum two real causes.
-        blameProbability = Math.min(1 - unblamed, suspectedSum);
+        // Both are upper bounds: the first counts twice a cause that two groups share, the second two real causes.
+        blameProbability = suspectedSum == 0 ? 0 : Math.min(combineGroupBlame(), suspectedSum);
         conflictBlameShare = suspectedSum == 0 ? 0 : suspectedConflictSum / suspectedSum;
         untestedDefectProbability = (1 - blameProbability) * defectSum;
         untestedConflictProbability = (1 - blameProbability) * conflictSum;
@@ -257,5 +253,13 @@ public final class ChangeBelief {
             propagatedProbability = soundProbability;
             partnerCauses.forEach(Cause::markStale);
         }
+    }
+
+    private double combineGroupBlame() {
+        double unblamed = 1;
+        for (double blame : blameByGroup.values()) {
+            unblamed *= 1 - blame;
+        }
+        return 1 - unblamed;
     }
 }
