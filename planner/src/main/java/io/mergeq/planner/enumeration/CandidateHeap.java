@@ -1,6 +1,8 @@
 package io.mergeq.planner.enumeration;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * candidate, and re-keys or removes an entry in O(log n). Equal priorities are ordered by ascending sequence.
  */
 public final class CandidateHeap<E extends CandidateHeap.Entry> {
-    /** An element that knows its index, and so belongs to at most one heap. */
+    /** An element that knows its handle, and so belongs to at most one heap. */
     public abstract static class Entry {
         private final long sequence;
         private double priority;
-        private int heapIndex = -1;
+        private int handle = -1;
 
         protected Entry(long sequence) {
             this.sequence = sequence;
@@ -25,17 +27,23 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
 
     private static final int INITIAL_CAPACITY = 64;
 
-    private Entry[] entries = new Entry[INITIAL_CAPACITY];
+    // The heap orders integer handles, so that sifting reads and writes a few dense arrays and no entry.
 
-    /** A copy of the entries' priorities, so that a comparison reads no entry unless they are equal. */
+    /** By heap index. The handles from {@link #size} up to the size of {@link #entries} are free. */
+    private int[] handles = new int[INITIAL_CAPACITY];
+
     private double[] priorities = new double[INITIAL_CAPACITY];
+
+    // By handle.
+    private final List<@Nullable E> entries = new ArrayList<>();
+    private int[] heapIndexes = new int[INITIAL_CAPACITY];
+    private long[] sequences = new long[INITIAL_CAPACITY];
 
     private int size;
     private long comparisonCount;
 
-    @SuppressWarnings("unchecked") // Only setPriority adds entries.
     public @Nullable E peekBest() {
-        return size == 0 ? null : (E) entries[0];
+        return size == 0 ? null : entries.get(handles[0]);
     }
 
     /** Returns the number of entries whose priority exceeds {@code threshold}, up to {@code limit}, in that much time. */
@@ -59,65 +67,82 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
         }
         Entry entry = element;
         entry.priority = priority;
-        if (size == entries.length) {
-            entries = Arrays.copyOf(entries, 2 * size);
-            priorities = Arrays.copyOf(priorities, 2 * size);
+        if (entry.handle < 0) {
+            entry.handle = allocateHandle();
+            entries.set(entry.handle, element);
+            sequences[entry.handle] = entry.sequence;
+            heapIndexes[entry.handle] = size++;
         }
-        restoreOrder(entry, entry.heapIndex < 0 ? size++ : entry.heapIndex);
+        restoreOrder(entry.handle, priority, heapIndexes[entry.handle]);
     }
 
     public void removeEntry(E element) {
         Entry entry = element;
-        int index = entry.heapIndex;
-        if (index < 0) {
+        int handle = entry.handle;
+        if (handle < 0) {
             return;
         }
-        entry.heapIndex = -1;
-        if (index < --size) {
-            restoreOrder(entries[size], index);
+        entry.handle = -1;
+        entries.set(handle, null);
+        size--;
+        if (heapIndexes[handle] < size) {
+            restoreOrder(handles[size], priorities[size], heapIndexes[handle]);
         }
-        Arrays.fill(entries, size, size + 1, null);
+        handles[size] = handle;
     }
 
     long getComparisonCount() {
         return comparisonCount;
     }
 
-    /** Sifts {@code entry} up or down from {@code startIndex}. */
-    private void restoreOrder(Entry entry, int startIndex) {
-        double priority = entry.priority;
+    private int allocateHandle() {
+        if (size < entries.size()) {
+            return handles[size];
+        }
+        if (size == handles.length) {
+            handles = Arrays.copyOf(handles, 2 * size);
+            priorities = Arrays.copyOf(priorities, 2 * size);
+            heapIndexes = Arrays.copyOf(heapIndexes, 2 * size);
+            sequences = Arrays.copyOf(sequences, 2 * size);
+        }
+        entries.add(null);
+        return size;
+    }
+
+    /** Sifts {@code handle} up or down from {@code startIndex}. */
+    private void restoreOrder(int handle, double priority, int startIndex) {
         int index = startIndex;
-        while (index > 0 && !hasPrecedence((index - 1) / 2, priority, entry)) {
-            index = moveEntry((index - 1) / 2, index);
+        while (index > 0 && !hasPrecedence((index - 1) / 2, handle, priority)) {
+            index = moveHandle((index - 1) / 2, index);
         }
         for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
             if (child + 1 < size) {
-                child += hasPrecedence(child + 1, priorities[child], entries[child]) ? 1 : 0;
+                child += hasPrecedence(child + 1, handles[child], priorities[child]) ? 1 : 0;
             }
-            if (!hasPrecedence(child, priority, entry)) {
+            if (!hasPrecedence(child, handle, priority)) {
                 break;
             }
-            index = moveEntry(child, index);
+            index = moveHandle(child, index);
         }
-        storeEntry(index, priority, entry);
+        storeHandle(index, handle, priority);
     }
 
     /** Returns the index that has become vacant. */
-    private int moveEntry(int sourceIndex, int targetIndex) {
-        storeEntry(targetIndex, priorities[sourceIndex], entries[sourceIndex]);
+    private int moveHandle(int sourceIndex, int targetIndex) {
+        storeHandle(targetIndex, handles[sourceIndex], priorities[sourceIndex]);
         return sourceIndex;
     }
 
-    private void storeEntry(int index, double priority, Entry entry) {
-        entries[index] = entry;
+    private void storeHandle(int index, int handle, double priority) {
+        handles[index] = handle;
         priorities[index] = priority;
-        entry.heapIndex = index;
+        heapIndexes[handle] = index;
     }
 
-    private boolean hasPrecedence(int index, double otherPriority, Entry other) {
+    private boolean hasPrecedence(int index, int otherHandle, double otherPriority) {
         comparisonCount++;
         return priorities[index] == otherPriority
-                ? entries[index].sequence < other.sequence
+                ? sequences[handles[index]] < sequences[otherHandle]
                 : priorities[index] > otherPriority;
     }
 }

@@ -1,6 +1,7 @@
 package io.mergeq.planner.enumeration;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
     private final List<Deviation> enumerated = new ArrayList<>(4);
 
     /** The ascending indexes of the factors that may exclude a dependency at rank 0. */
-    private final IntArrayList excludingFactors = new IntArrayList();
+    private IntList excludingFactors = IntList.of();
 
     private @Nullable FactorOrder order;
     private @Nullable Deviation frontier;
@@ -39,6 +40,9 @@ public final class PathStream<T> implements OutcomeStream<T> {
             OutcomeStream<T> factor = factors.get(index);
             score += factor.getScore(0);
             if (factor.mayExcludeInBestOutcome()) {
+                if (excludingFactors.isEmpty()) {
+                    excludingFactors = new IntArrayList();
+                }
                 excludingFactors.add(index);
             }
         }
@@ -91,6 +95,10 @@ public final class PathStream<T> implements OutcomeStream<T> {
     }
 
     private boolean enumerateThrough(int rank) {
+        return rank <= enumerated.size() || enumerateFurther(rank);
+    }
+
+    private boolean enumerateFurther(int rank) {
         FactorOrder factorOrder = order;
         if (factorOrder == null) {
             factorOrder = new FactorOrder(factors);
