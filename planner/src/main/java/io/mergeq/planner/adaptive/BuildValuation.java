@@ -51,13 +51,6 @@ final class BuildValuation {
     private final double defectUncertainty;
     private final double conflictUncertainty;
     private final double falseAlarmProbability;
-
-    /** See {@link #computeHarmlessProbability}. It is empty if the head is not uncertain. */
-    private final float[] harmlessProbabilities;
-
-    private final double soundProbability;
-    private final double flakeNeed;
-    private final double confirmationNeed;
     private final boolean isUncertain;
     private double allIncludedClarity = 1;
 
@@ -87,15 +80,10 @@ final class BuildValuation {
         double flake =
                 Bounds.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
         this.falseAlarmProbability = isUncertain ? FALSE_ALARM_WEIGHT * flake : 0;
-        this.soundProbability = belief.getSoundProbability();
-        this.flakeNeed = FLAKE_WEIGHT * soundProbability * belief.getFlakeProbability();
-        boolean needsTwoFailures = soundProbability * belief.getRepeatFlakeProbability()
-                > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - soundProbability);
-        this.confirmationNeed = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - soundProbability) : 0;
-        this.harmlessProbabilities = new float[isUncertain ? head.dependencies.size() : 0];
-        for (int index = 0; index < harmlessProbabilities.length; index++) {
-            harmlessProbabilities[index] = (float) computeHarmlessProbability(index);
-            allIncludedClarity *= harmlessProbabilities[index];
+        if (isUncertain) {
+            for (int index = 0; index < head.dependencies.size(); index++) {
+                allIncludedClarity *= getHarmlessProbability(index);
+            }
         }
     }
 
@@ -104,7 +92,7 @@ final class BuildValuation {
         double clarity = allIncludedClarity;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                clarity /= harmlessProbabilities[head.getDependencyIndex(dependency)];
+                clarity /= getHarmlessProbability(head.getDependencyIndex(dependency));
             }
         }
         return new FundedPath(
@@ -156,12 +144,16 @@ final class BuildValuation {
     /** Returns the probability that the builds added so far do not decide the head, given that {@code path} holds. */
     private double getNeedProbability(FundedPath path) {
         if (path.failed) {
-            return path.runningCount == 0 ? soundProbability : 0;
+            return path.runningCount == 0 ? belief.getSoundProbability() : 0;
         }
         if (path.runningCount == 0) {
             return 1;
         }
-        return Bounds.min(MAX_HEDGE_NEED, flakeNeed + confirmationNeed * getSecondResultNeed());
+        double sound = belief.getSoundProbability();
+        boolean needsTwoFailures =
+                sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
+        double confirmation = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) * getSecondResultNeed() : 0;
+        return Bounds.min(MAX_HEDGE_NEED, FLAKE_WEIGHT * sound * belief.getFlakeProbability() + confirmation);
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
@@ -179,8 +171,7 @@ final class BuildValuation {
         return Bounds.max(0, clarity - (1 - missProbability));
     }
 
-    /** Returns the probability that a dependency neither fails nor refutes a build that includes it. */
-    private double computeHarmlessProbability(int dependencyIndex) {
+    private double getHarmlessProbability(int dependencyIndex) {
         Head dependency = head.dependencies.get(dependencyIndex);
         ChangeBelief other = dependency.belief;
         double untested = other.getUntestedDefectProbability() + other.getUntestedConflictProbability();

@@ -1,8 +1,6 @@
 package io.mergeq.planner.enumeration;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * candidate, and re-keys or removes an entry in O(log n). Equal priorities are ordered by ascending sequence.
  */
 public final class CandidateHeap<E extends CandidateHeap.Entry> {
-    /** An element that knows its handle, and so belongs to at most one heap. */
+    /** An element that knows its index, and so belongs to at most one heap. */
     public abstract static class Entry {
         private final long sequence;
         private double priority;
-        private int handle = -1;
+        private int heapIndex = -1;
 
         protected Entry(long sequence) {
             this.sequence = sequence;
@@ -27,23 +25,17 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
 
     private static final int INITIAL_CAPACITY = 64;
 
-    // The heap orders integer handles, so that sifting reads and writes a few dense arrays and no entry.
+    private Entry[] entries = new Entry[INITIAL_CAPACITY];
 
-    /** By heap index. The handles from {@link #size} up to the size of {@link #entries} are free. */
-    private int[] handles = new int[INITIAL_CAPACITY];
-
+    /** A copy of the entries' priorities, so that a comparison reads no entry unless they are equal. */
     private double[] priorities = new double[INITIAL_CAPACITY];
-
-    // By handle.
-    private final List<@Nullable E> entries = new ArrayList<>();
-    private int[] heapIndexes = new int[INITIAL_CAPACITY];
-    private long[] sequences = new long[INITIAL_CAPACITY];
 
     private int size;
     private long comparisonCount;
 
+    @SuppressWarnings("unchecked") // Only setPriority adds entries.
     public @Nullable E peekBest() {
-        return size == 0 ? null : entries.get(handles[0]);
+        return size == 0 ? null : (E) entries[0];
     }
 
     /** Returns the number of entries whose priority exceeds {@code threshold}, up to {@code limit}, in that much time. */
@@ -67,82 +59,65 @@ public final class CandidateHeap<E extends CandidateHeap.Entry> {
         }
         Entry entry = element;
         entry.priority = priority;
-        if (entry.handle < 0) {
-            entry.handle = allocateHandle();
-            entries.set(entry.handle, element);
-            sequences[entry.handle] = entry.sequence;
-            heapIndexes[entry.handle] = size++;
+        if (size == entries.length) {
+            entries = Arrays.copyOf(entries, 2 * size);
+            priorities = Arrays.copyOf(priorities, 2 * size);
         }
-        restoreOrder(entry.handle, priority, heapIndexes[entry.handle]);
+        restoreOrder(entry, entry.heapIndex < 0 ? size++ : entry.heapIndex);
     }
 
     public void removeEntry(E element) {
         Entry entry = element;
-        int handle = entry.handle;
-        if (handle < 0) {
+        int index = entry.heapIndex;
+        if (index < 0) {
             return;
         }
-        entry.handle = -1;
-        entries.set(handle, null);
-        size--;
-        if (heapIndexes[handle] < size) {
-            restoreOrder(handles[size], priorities[size], heapIndexes[handle]);
+        entry.heapIndex = -1;
+        if (index < --size) {
+            restoreOrder(entries[size], index);
         }
-        handles[size] = handle;
+        Arrays.fill(entries, size, size + 1, null);
     }
 
     long getComparisonCount() {
         return comparisonCount;
     }
 
-    private int allocateHandle() {
-        if (size < entries.size()) {
-            return handles[size];
-        }
-        if (size == handles.length) {
-            handles = Arrays.copyOf(handles, 2 * size);
-            priorities = Arrays.copyOf(priorities, 2 * size);
-            heapIndexes = Arrays.copyOf(heapIndexes, 2 * size);
-            sequences = Arrays.copyOf(sequences, 2 * size);
-        }
-        entries.add(null);
-        return size;
-    }
-
-    /** Sifts {@code handle} up or down from {@code startIndex}. */
-    private void restoreOrder(int handle, double priority, int startIndex) {
+    /** Sifts {@code entry} up or down from {@code startIndex}. */
+    private void restoreOrder(Entry entry, int startIndex) {
+        double priority = entry.priority;
         int index = startIndex;
-        while (index > 0 && !hasPrecedence((index - 1) / 2, handle, priority)) {
-            index = moveHandle((index - 1) / 2, index);
+        while (index > 0 && !hasPrecedence((index - 1) / 2, priority, entry)) {
+            index = moveEntry((index - 1) / 2, index);
         }
         for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
             if (child + 1 < size) {
-                child += hasPrecedence(child + 1, handles[child], priorities[child]) ? 1 : 0;
+                child += hasPrecedence(child + 1, priorities[child], entries[child]) ? 1 : 0;
             }
-            if (!hasPrecedence(child, handle, priority)) {
+            if (!hasPrecedence(child, priority, entry)) {
                 break;
             }
-            index = moveHandle(child, index);
+            index = moveEntry(child, index);
         }
-        storeHandle(index, handle, priority);
+        storeEntry(index, priority, entry);
     }
 
     /** Returns the index that has become vacant. */
-    private int moveHandle(int sourceIndex, int targetIndex) {
-        storeHandle(targetIndex, handles[sourceIndex], priorities[sourceIndex]);
+    private int moveEntry(int sourceIndex, int targetIndex) {
+        storeEntry(targetIndex, priorities[sourceIndex], entries[sourceIndex]);
         return sourceIndex;
     }
 
-    private void storeHandle(int index, int handle, double priority) {
-        handles[index] = handle;
+    private void storeEntry(int index, double priority, Entry entry) {
+        entries[index] = entry;
         priorities[index] = priority;
-        heapIndexes[handle] = index;
+        entry.heapIndex = index;
     }
 
-    private boolean hasPrecedence(int index, int otherHandle, double otherPriority) {
+    private boolean hasPrecedence(int index, double otherPriority, Entry other) {
         comparisonCount++;
         return priorities[index] == otherPriority
-                ? sequences[handles[index]] < sequences[otherHandle]
+                ? entries[index].sequence < other.sequence
                 : priorities[index] > otherPriority;
     }
 }

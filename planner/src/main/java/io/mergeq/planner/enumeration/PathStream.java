@@ -1,7 +1,6 @@
 package io.mergeq.planner.enumeration;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +24,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
     private final List<Deviation> enumerated = new ArrayList<>(4);
 
     /** The ascending indexes of the factors that may exclude a dependency at rank 0. */
-    private IntList excludingFactors = IntList.of();
+    private final IntArrayList excludingFactors = new IntArrayList();
 
     private @Nullable FactorOrder order;
     private @Nullable Deviation frontier;
@@ -40,9 +39,6 @@ public final class PathStream<T> implements OutcomeStream<T> {
             OutcomeStream<T> factor = factors.get(index);
             score += factor.getScore(0);
             if (factor.mayExcludeInBestOutcome()) {
-                if (excludingFactors.isEmpty()) {
-                    excludingFactors = new IntArrayList();
-                }
                 excludingFactors.add(index);
             }
         }
@@ -95,10 +91,6 @@ public final class PathStream<T> implements OutcomeStream<T> {
     }
 
     private boolean enumerateThrough(int rank) {
-        return rank <= enumerated.size() || enumerateFurther(rank);
-    }
-
-    private boolean enumerateFurther(int rank) {
         FactorOrder factorOrder = order;
         if (factorOrder == null) {
             factorOrder = new FactorOrder(factors);
