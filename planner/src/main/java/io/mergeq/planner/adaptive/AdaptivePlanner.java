@@ -14,6 +14,7 @@ import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import io.mergeq.planner.prior.DurationPrior;
 import io.mergeq.planner.prior.FailurePriors;
@@ -38,6 +39,7 @@ public final class AdaptivePlanner implements Planner {
     private static final long MIN_IDLE_ROUND_INTERVAL_MS = 20;
 
     // One step of preparation takes a fraction of a millisecond. Its work is counted in dependency edges.
+    private static final int CAUSES_PER_STEP = 5_000;
     private static final int CURVE_EDGES_PER_STEP = 10_000;
     private static final int EVALUATED_EDGES_PER_STEP = 2_000;
     private static final int EDGES_PER_EVALUATION = 40;
@@ -215,11 +217,16 @@ public final class AdaptivePlanner implements Planner {
     }
 
     private void updateBeliefs() {
-        model.updateBeliefs(belief -> {
-            Head head = graph.getHead(belief);
+        model.updateBeliefs(this::observeBelief);
+    }
+
+    private void observeBelief(ChangeBelief belief) {
+        Head head = graph.getHead(belief);
+        // A new head is due, and its evaluation does both.
+        if (head.candidates != null) {
             schedule.addDrift(head, 3 * publishProbability(head));
             failures.scheduleCheck(head);
-        });
+        }
     }
 
     @Override
@@ -233,8 +240,8 @@ public final class AdaptivePlanner implements Planner {
             }
         }
         proposedHeads.clear();
-        updateBeliefs();
-        if (!costs.continueRecomputation(CURVE_EDGES_PER_STEP)) {
+        if (!model.continueUpdate(CAUSES_PER_STEP, this::observeBelief)
+                || !costs.continueRecomputation(CURVE_EDGES_PER_STEP)) {
             return false;
         }
         if (schedule.advanceSweep(roundTimeMs, getSweepPeriodMs()) || urgencyChanged) {
@@ -253,7 +260,7 @@ public final class AdaptivePlanner implements Planner {
                 return true;
             }
             evaluateHead(head);
-            remaining -= EDGES_PER_EVALUATION + head.dependencies.size();
+            remaining -= EDGES_PER_EVALUATION + head.getDependencies().size();
         }
         return false;
     }

@@ -51,6 +51,8 @@ final class BuildValuation {
     private final double defectUncertainty;
     private final double conflictUncertainty;
     private final double falseAlarmProbability;
+    private final double flakeNeed;
+    private final double confirmationNeed;
     private final boolean isUncertain;
     private double allIncludedClarity = 1;
 
@@ -59,6 +61,8 @@ final class BuildValuation {
 
     private double conflictMissProbability = 1;
     private double expectedResultCount;
+    private double secondResultNeed = 1;
+    private double falseAlarmGain;
 
     BuildValuation(Head head, DelayCostModel costs, long nowMs) {
         this.head = head;
@@ -80,8 +84,13 @@ final class BuildValuation {
         double flake =
                 Bounds.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
         this.falseAlarmProbability = isUncertain ? FALSE_ALARM_WEIGHT * flake : 0;
+        double sound = belief.getSoundProbability();
+        this.flakeNeed = FLAKE_WEIGHT * sound * belief.getFlakeProbability();
+        boolean needsTwoFailures =
+                sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
+        this.confirmationNeed = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) : 0;
         if (isUncertain) {
-            for (int index = 0; index < head.dependencies.size(); index++) {
+            for (int index = 0; index < head.getDependencies().size(); index++) {
                 allIncludedClarity *= getHarmlessProbability(index);
             }
         }
@@ -112,7 +121,8 @@ final class BuildValuation {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }
-        if (path.failureCount >= MAX_SPECULATIVE_FAILURES && !head.dependencies.isEmpty()) {
+        if (path.failureCount >= MAX_SPECULATIVE_FAILURES
+                && !head.getDependencies().isEmpty()) {
             return 0;
         }
         double decidingProbability = path.correctedProbability * getNeedProbability(path);
@@ -139,6 +149,8 @@ final class BuildValuation {
     private void addResult(double clarity) {
         defectMissProbability -= getDetectionGain(defectMissProbability, clarity);
         expectedResultCount += clarity;
+        secondResultNeed = Bounds.clamp(2 - expectedResultCount, 0, 1);
+        falseAlarmGain = falseAlarmProbability * Bounds.min(1, expectedResultCount) * secondResultNeed;
     }
 
     /** Returns the probability that the builds added so far do not decide the head, given that {@code path} holds. */
@@ -149,21 +161,12 @@ final class BuildValuation {
         if (path.runningCount == 0) {
             return 1;
         }
-        double sound = belief.getSoundProbability();
-        boolean needsTwoFailures =
-                sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
-        double confirmation = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) * getSecondResultNeed() : 0;
-        return Bounds.min(MAX_HEDGE_NEED, FLAKE_WEIGHT * sound * belief.getFlakeProbability() + confirmation);
+        return Bounds.min(MAX_HEDGE_NEED, flakeNeed + confirmationNeed * secondResultNeed);
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
     private double getRevealedProbability(double clarity) {
-        return defectUncertainty * getDetectionGain(defectMissProbability, clarity)
-                + falseAlarmProbability * clarity * Bounds.min(1, expectedResultCount) * getSecondResultNeed();
-    }
-
-    private double getSecondResultNeed() {
-        return Bounds.max(0, Bounds.min(1, 2 - expectedResultCount));
+        return defectUncertainty * getDetectionGain(defectMissProbability, clarity) + falseAlarmGain * clarity;
     }
 
     /** The same dependencies tend to fail every build of a head, so only a clearer build adds detection. */
@@ -172,12 +175,12 @@ final class BuildValuation {
     }
 
     private double getHarmlessProbability(int dependencyIndex) {
-        Head dependency = head.dependencies.get(dependencyIndex);
+        Head dependency = head.getDependencies().get(dependencyIndex);
         ChangeBelief other = dependency.belief;
         double untested = other.getUntestedDefectProbability() + other.getUntestedConflictProbability();
         double exposure = dependency.cancelProbability;
         if (untested > MIN_UNCERTAINTY * 10) {
-            exposure += untested * head.sharedFractions.getDouble(dependencyIndex);
+            exposure += untested * head.getSharedFraction(dependencyIndex);
         }
         if (other.getBlameProbability() > 0.01) {
             exposure += belief.getKnownExposure(other);

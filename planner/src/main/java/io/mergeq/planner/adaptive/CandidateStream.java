@@ -47,7 +47,7 @@ final class CandidateStream {
         this.nowMs = nowMs;
         this.durations = durations;
         head.untestedRiskFactor = 1;
-        this.scope = FailureScope.find(head);
+        this.scope = FailureScope.findScope(head);
         this.distribution = new PathDistribution(head);
         this.valuation = new BuildValuation(head, costs, nowMs);
         head.nextResultAtMs = Double.POSITIVE_INFINITY;

@@ -26,7 +26,7 @@ final class CorrelatedDependencies {
     private double allLandScore;
 
     CorrelatedDependencies(Head head, boolean hasStack) {
-        List<Head> dependencies = head.dependencies;
+        List<Head> dependencies = head.getDependencies();
         List<Head> suspects = new ArrayList<>(0);
 
         for (Head dependency : dependencies) {

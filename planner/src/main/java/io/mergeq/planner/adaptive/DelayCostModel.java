@@ -56,6 +56,7 @@ final class DelayCostModel {
     private final DurationPrior durations;
     private final LatencyWindow latencies;
     private final double[] runningTotals = new double[POINT_COUNT];
+
     private double timeScaleMs = 1;
     private double tailLatencyMs = 1;
 
@@ -77,8 +78,9 @@ final class DelayCostModel {
     /** Returns the cost rate of the deciding build of {@code head} finishing after {@code timeMs}. */
     double getDecisionRate(Head head, double timeMs) {
         DelayCurve curve = head.delayCurve;
-        return interpolate(curve.values, OWN_RATE, timeMs)
-                + interpolate(curve.values, DESCENDANT_RATE, timeMs)
+        double position = getGridPosition(timeMs);
+        return interpolateRate(curve.values, OWN_RATE, position)
+                + interpolateRate(curve.values, DESCENDANT_RATE, position)
                 + UNCONDITIONAL_TAIL_SHARE * getTailRate(head, getBodyOdds(head, timeMs));
     }
 
@@ -86,7 +88,7 @@ final class DelayCostModel {
     double getInformationRate(Head head, double timeMs) {
         DelayCurve curve = head.delayCurve;
         double dependentCount = head.dependents.size() + curve.expectedArrivalCount;
-        return UNHEDGED_DESCENDANT_SHARE * interpolate(curve.values, DESCENDANT_RATE, timeMs)
+        return UNHEDGED_DESCENDANT_SHARE * interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs))
                 + WASTE_RATE_PER_DEPENDENT * Math.pow(dependentCount, DEPENDENT_EXPONENT);
     }
 
@@ -112,7 +114,7 @@ final class DelayCostModel {
             if (recomputationStep < headCount) {
                 Head head = recomputedHeads.get(recomputationStep);
                 computeForward(head);
-                remaining -= POINT_COUNT + head.dependencies.size();
+                remaining -= POINT_COUNT + head.getDependencies().size();
             } else {
                 Head head = recomputedHeads.get(2 * headCount - 1 - recomputationStep);
                 computeBackward(head);
@@ -125,7 +127,7 @@ final class DelayCostModel {
     /** Computes the curve of a new head, which has no dependents, on the current grid. */
     void initializeCurve(Head head) {
         int recentCount = 0;
-        for (Head dependency : head.dependencies) {
+        for (Head dependency : head.getDependencies()) {
             recentCount += head.acceptedAtMs - dependency.acceptedAtMs < timeScaleMs ? 1 : 0;
         }
         head.delayCurve.expectedArrivalCount = recentCount + 0.5;
@@ -136,7 +138,7 @@ final class DelayCostModel {
     private void computeForward(Head head) {
         double[] values = head.delayCurve.values;
         Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 1);
-        for (Head dependency : head.dependencies) {
+        for (Head dependency : head.getDependencies()) {
             if (!dependency.delayCurve.blocking) {
                 continue;
             }
@@ -196,10 +198,12 @@ final class DelayCostModel {
         return gridOriginMs + (GRID_START + point * GRID_STEP) * timeScaleMs;
     }
 
-    /** Interpolates {@code series} at {@code timeMs}, conditional on the head's own readiness. */
-    private double interpolate(double[] values, int series, double timeMs) {
-        double position = Bounds.max(
-                0, Bounds.min(POINT_COUNT - 1, ((timeMs - gridOriginMs) / timeScaleMs - GRID_START) / GRID_STEP));
+    private double getGridPosition(double timeMs) {
+        return Bounds.clamp((timeMs - getGridTimeMs(0)) / (GRID_STEP * timeScaleMs), 0, POINT_COUNT - 1);
+    }
+
+    /** Interpolates {@code series} at {@code position}, conditional on the head's own readiness. */
+    private static double interpolateRate(double[] values, int series, double position) {
         int lower = Math.min(POINT_COUNT - 2, (int) position);
         double fraction = position - lower;
         return (1 - fraction) * values[series + lower] / values[READY + lower]

@@ -18,7 +18,7 @@ final class FailureScope {
     private final Set<Long> decidedPathKeys = new HashSet<>();
 
     private FailureScope(Head head, @Nullable String target) {
-        List<Head> scoped = head.dependencies.stream()
+        List<Head> scoped = head.getDependencies().stream()
                 .filter(dependency ->
                         target == null || dependency.change.getSpec().affectsTarget(target))
                 .toList();
@@ -36,7 +36,7 @@ final class FailureScope {
     }
 
     /** Returns null unless the evidence against {@code head} suffices both for the planner and for the state machine. */
-    static @Nullable FailureScope find(Head head) {
+    static @Nullable FailureScope findScope(Head head) {
         if (!head.isRejectable()
                 || (VerdictRules.findConfirmedFailure(head.change) == null
                         && !VerdictRules.findMatchingFailures(head.change).isEmpty())) {

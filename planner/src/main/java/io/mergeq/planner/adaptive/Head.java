@@ -30,10 +30,9 @@ final class Head {
     final long sequence;
     final long acceptedAtMs;
     final ChangeBelief belief;
-    final List<Head> dependencies;
+    private final List<Head> dependencies;
 
-    /** For each of {@link #dependencies}, the fraction of its targets that builds of this head exercise. */
-    final DoubleArrayList sharedFractions;
+    private final DoubleArrayList sharedFractions;
 
     final List<Head> dependents = new ArrayList<>();
     final List<TrackedBuild> builds = new ArrayList<>(2);
@@ -72,6 +71,7 @@ final class Head {
     /** When a running build is expected to say more about this change; infinite if none runs. */
     double nextResultAtMs = Double.POSITIVE_INFINITY;
 
+    private boolean hasResolvedDependency;
     private double ownProbability = 1;
     private double landProbability = 1;
     private DependencyOutcomes<Head> outcomesGivenParent;
@@ -104,11 +104,43 @@ final class Head {
         return key;
     }
 
+    /** Returns the pending dependencies, in queue order. */
+    List<Head> getDependencies() {
+        if (hasResolvedDependency) {
+            removeResolvedDependencies();
+        }
+        return dependencies;
+    }
+
+    /** Defers the removal of {@code dependency}, so that hundreds of simultaneous landings cost one pass. */
+    void observeResolvedDependency(Head dependency) {
+        hasResolvedDependency = true;
+        if (parent == dependency) {
+            parent = null;
+        }
+    }
+
+    /** Drops every reference to other heads. */
+    void markResolved() {
+        resolved = true;
+        dependencies.clear();
+        dependents.clear();
+        builds.clear();
+        candidates = null;
+        parent = null;
+    }
+
+    /** Returns the fraction of the targets of the dependency at {@code index} that builds of this head exercise. */
+    double getSharedFraction(int index) {
+        return sharedFractions.getDouble(index);
+    }
+
     int getDependencyIndex(Head dependency) {
+        List<Head> pending = getDependencies();
         // A linear search compares references, so it reads none of the other heads.
-        return dependencies.size() <= MAX_LINEAR_SEARCH_SIZE
-                ? dependencies.indexOf(dependency)
-                : Collections.binarySearch(dependencies, dependency, QUEUE_ORDER);
+        return pending.size() <= MAX_LINEAR_SEARCH_SIZE
+                ? pending.indexOf(dependency)
+                : Collections.binarySearch(pending, dependency, QUEUE_ORDER);
     }
 
     void addBuild(Build build) {
@@ -145,10 +177,12 @@ final class Head {
     boolean publishProbability() {
         double unblamed = 1 - belief.getBlameProbability();
         double sound = unblamed - (unblamed - belief.getSoundProbability()) * untestedRiskFactor;
-        double own = Bounds.max(MIN_PROBABILITY, Bounds.min(1 - MIN_PROBABILITY, sound * (1 - cancelProbability)));
+        double own = Bounds.clamp(sound * (1 - cancelProbability), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
         suspect = SuspectGroups.isSuspect(this);
         double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
-        if (landProbability < 1 && !differs(own, ownProbability) && !differs(joint, landProbability)) {
+        if (landProbability < 1
+                && !exceedsTolerance(own, ownProbability)
+                && !exceedsTolerance(joint, landProbability)) {
             return false;
         }
         ownProbability = own;
@@ -158,7 +192,21 @@ final class Head {
         return true;
     }
 
-    private static boolean differs(double left, double right) {
+    private void removeResolvedDependencies() {
+        hasResolvedDependency = false;
+        int pendingCount = 0;
+        for (int index = 0; index < dependencies.size(); index++) {
+            Head dependency = dependencies.get(index);
+            if (!dependency.resolved) {
+                dependencies.set(pendingCount, dependency);
+                sharedFractions.set(pendingCount++, sharedFractions.getDouble(index));
+            }
+        }
+        dependencies.subList(pendingCount, dependencies.size()).clear();
+        sharedFractions.size(pendingCount);
+    }
+
+    private static boolean exceedsTolerance(double left, double right) {
         return Math.abs(left - right)
                 > ABSOLUTE_TOLERANCE
                         + RELATIVE_TOLERANCE * Bounds.min(Bounds.min(left, right), 1 - Bounds.max(left, right));

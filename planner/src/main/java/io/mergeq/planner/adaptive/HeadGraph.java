@@ -49,25 +49,12 @@ final class HeadGraph {
     void removeHead(Head head) {
         heads.remove(head.id);
         headsByBelief.remove(head.belief);
-        head.resolved = true;
-        head.dependencies.forEach(dependency -> removeFromSortedList(dependency.dependents, head));
-        for (Head dependent : head.dependents) {
-            dependent.sharedFractions.removeDouble(removeFromSortedList(dependent.dependencies, head));
-            if (dependent.parent == head) {
-                dependent.parent = null;
-            }
+        for (Head dependency : head.getDependencies()) {
+            dependency.dependents.remove(Collections.binarySearch(dependency.dependents, head, Head.QUEUE_ORDER));
         }
-        head.dependencies.clear();
-        head.dependents.clear();
-        head.builds.clear();
-        head.candidates = null;
-        head.parent = null;
-    }
-
-    /** Returns the index that {@code head} had. */
-    private static int removeFromSortedList(List<Head> sortedHeads, Head head) {
-        int index = Collections.binarySearch(sortedHeads, head, Head.QUEUE_ORDER);
-        sortedHeads.remove(index);
-        return index;
+        for (Head dependent : head.dependents) {
+            dependent.observeResolvedDependency(head);
+        }
+        head.markResolved();
     }
 }

@@ -16,11 +16,12 @@ final class PathDistribution {
     private final double allLandScore;
 
     PathDistribution(Head head) {
-        List<DependencyOutcomes<Head>> factors = new ArrayList<>(head.dependencies.size());
+        List<DependencyOutcomes<Head>> factors =
+                new ArrayList<>(head.getDependencies().size());
         boolean hasStack = head.parent != null;
         int suspectCount = 0;
         double score = 0;
-        for (Head dependency : head.dependencies) {
+        for (Head dependency : head.getDependencies()) {
             hasStack |= dependency.parent != null;
             suspectCount += dependency.suspect ? 1 : 0;
             factors.add(dependency.getOutcomes());

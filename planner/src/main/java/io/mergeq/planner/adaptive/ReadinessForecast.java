@@ -59,16 +59,16 @@ record ReadinessForecast(
     private static double estimateEvidenceWaitMs(Head head, long nowMs, double timeScaleMs) {
         double totalUncertainty = 1e-9;
         double weightedWaitMs = 0;
-        for (Head dependency : head.dependencies) {
+        for (Head dependency : head.getDependencies()) {
             double uncertainty = Bounds.min(dependency.getLandProbability(), 1 - dependency.getLandProbability());
             totalUncertainty += uncertainty;
-            weightedWaitMs += uncertainty * Bounds.max(0, Bounds.min(timeScaleMs, dependency.nextResultAtMs - nowMs));
+            weightedWaitMs += uncertainty * Bounds.clamp(dependency.nextResultAtMs - nowMs, 0, timeScaleMs);
         }
-        return EVIDENCE_WAIT_FACTOR * weightedWaitMs / totalUncertainty * (1 + Math.log1p(totalUncertainty));
+        return EVIDENCE_WAIT_FACTOR * weightedWaitMs / totalUncertainty * (1 + Math.log(1 + totalUncertainty));
     }
 
     /** The distribution function of an error that is uniform between -0.5 and 0.5. */
     private static double computeRamp(double value) {
-        return Bounds.max(0, Bounds.min(1, 0.5 + value));
+        return Bounds.clamp(0.5 + value, 0, 1);
     }
 }

@@ -29,7 +29,7 @@ final class TrackedBuild {
             excluded = new ArrayList<>();
             if (build.getKind() == BuildKind.PROBE
                     || !build.getSpec().assumesNotLanded().isEmpty()) {
-                for (Head dependency : head.dependencies) {
+                for (Head dependency : head.getDependencies()) {
                     if (!build.includesDependency(dependency.change)) {
                         excluded.add(dependency);
                     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A candidate must exceed the price of a slot. The price has a floor, so that a slot stays idle sooner than run a
  * near-worthless build, and rises as the last slots fill, so that a valuable candidate seldom waits. A running build is
- * preempted when its value has fallen well below the price and a better candidate waits.
+ * preempted when a better candidate waits and its value is well below either the price, or the values of enough waiting
+ * candidates to take every slot that will soon be free.
  */
 final class ValueAllocator {
     /** The price while slots are plentiful. It sets how many build minutes a lightly loaded queue spends. */
@@ -55,7 +56,7 @@ final class ValueAllocator {
      * Returns the commands of one round.
      *
      * @param evaluator brings an outdated head up to date, through {@link #updateHead}
-     * @param fundedHeads receives the head of each proposed build
+     * @param fundedHeads receives each head for which a build is proposed, once
      */
     List<Command> allocateSlots(
             SlotLedger ledger, int cancellingCount, Consumer<Head> evaluator, Consumer<Head> fundedHeads) {
@@ -70,8 +71,9 @@ final class ValueAllocator {
             CandidateStream stream = Objects.requireNonNull(head.candidates);
             commands.add(stream.takeBest());
             candidates.setPriority(head.fundingEntry, stream.getBestValue());
-            head.proposedBuildCount++;
-            fundedHeads.accept(head);
+            if (head.proposedBuildCount++ == 0) {
+                fundedHeads.accept(head);
+            }
         }
         meanLogPrice += (Math.log(getPrice(freeCount, capacity)) - meanLogPrice) / (2.0 * capacity + 10);
         addPreemptions(ledger, freeCount + cancellingCount, capacity, evaluator, commands);

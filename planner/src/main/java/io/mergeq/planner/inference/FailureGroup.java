@@ -119,7 +119,7 @@ final class FailureGroup {
     }
 
     /** Recomputes the likelihood ratios and blame. If {@code propagates}, groups that share a cause become stale. */
-    void solve(boolean propagates) {
+    void solveGroup(boolean propagates) {
         stale = false;
         memberships.removeIf(FailureGroup::detachIfObsolete);
         for (ChangeBelief change : blamedChanges) {

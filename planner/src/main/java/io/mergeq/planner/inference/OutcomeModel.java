@@ -178,19 +178,27 @@ public final class OutcomeModel {
 
     /** Brings every belief up to date, and passes each recomputed one to {@code listener}. */
     public void updateBeliefs(Consumer<ChangeBelief> listener) {
+        continueUpdate(Long.MAX_VALUE, listener);
+    }
+
+    /** Does the work of {@link #updateBeliefs} for about {@code causeCount} causes, and returns whether it is complete. */
+    public boolean continueUpdate(long causeCount, Consumer<ChangeBelief> listener) {
         solveStaleGroups();
-        for (ChangeBelief belief = staleBeliefs.poll(); belief != null; belief = staleBeliefs.poll()) {
+        for (long remaining = causeCount; remaining > 0 && !staleBeliefs.isEmpty(); ) {
+            ChangeBelief belief = staleBeliefs.remove();
             if (!belief.isResolved()) {
+                remaining -= 1 + belief.causes.size();
                 belief.recomputeProbabilities();
                 listener.accept(belief);
             }
         }
+        return staleBeliefs.isEmpty();
     }
 
     private void solveStaleGroups() {
         for (int pass = 1; !staleGroups.isEmpty(); pass++) {
             for (int count = staleGroups.size(); count > 0; count--) {
-                staleGroups.remove().solve(pass < MAX_PROPAGATION_PASSES);
+                staleGroups.remove().solveGroup(pass < MAX_PROPAGATION_PASSES);
             }
         }
     }

@@ -54,12 +54,12 @@ final class RateMultipliers {
             for (int estimator = 0; estimator < ESTIMATOR_COUNT; estimator++) {
                 probabilities[estimator] += ratePerKey * counts.getMultiplier(estimator, sampleCount);
             }
-            counts.add(0, ratePerKey);
+            counts.addCounts(0, ratePerKey);
         }
         double[] shares = blamedKeys.stream().mapToDouble(this::getMultiplier).toArray();
         double totalShare = Arrays.stream(shares).sum();
         for (int index = 0; index < shares.length; index++) {
-            touchCounts(blamedKeys.get(index)).add(shares[index] / totalShare, 0);
+            touchCounts(blamedKeys.get(index)).addCounts(shares[index] / totalShare, 0);
         }
         scoreEstimators(probabilities, !blamedKeys.isEmpty());
     }
@@ -97,7 +97,7 @@ final class RateMultipliers {
             return (strength + decay * observed[halfLifeIndex]) / (strength + decay * expected[halfLifeIndex]);
         }
 
-        void add(double observedCount, double expectedCount) {
+        void addCounts(double observedCount, double expectedCount) {
             for (int index = 0; index < HALF_LIVES.length; index++) {
                 observed[index] += observedCount;
                 expected[index] += expectedCount;

@@ -76,6 +76,35 @@ class AdaptivePlannerTest {
     }
 
     @Test
+    void preemptsForEveryBetterWaitingCandidateInOneRound() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 50);
+        queue.submitChange(
+                "sound", IntStream.range(0, 50).mapToObj(index -> "t" + index).toArray(String[]::new));
+        queue.finishBuild(queue.fundBuild("sound", PROBE), PASSED);
+        for (int index = 0; index < 50; index++) {
+            queue.submitChange("c" + index, "t" + index);
+            queue.finishBuild(queue.fundBuild("c" + index, PROBE), PASSED);
+            queue.fundBuild("c" + index, SPECULATIVE, "sound");
+        }
+
+        queue.runRound();
+
+        assertThat(queue.getChargedBuilds(BuildState.CANCELLING)).hasSize(50);
+    }
+
+    @Test
+    void sweepsALongQueueOfShortBuildsLessOften() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 1);
+        queue.submitChange("first", "t");
+        queue.runRoundsUntilIdle();
+        long shortQueueIntervalMs = queue.getPlanner().getNextRoundAtMs();
+
+        IntStream.range(0, 2000).forEach(index -> queue.submitChange("c" + index, "t" + index));
+
+        assertThat(queue.getPlanner().getNextRoundAtMs()).isGreaterThan(5 * shortQueueIntervalMs);
+    }
+
+    @Test
     void preemptsNothingWhileALoweredBudgetDrains() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 4);
         IntStream.range(0, 5).forEach(index -> queue.submitChange("c" + index, "t" + index));

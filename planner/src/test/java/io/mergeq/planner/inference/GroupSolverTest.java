@@ -37,7 +37,7 @@ class GroupSolverTest {
             group.addFailure(candidates.get(0).owner, flakeProbabilities[failure], candidates);
         }
 
-        group.solve(false);
+        group.solveGroup(false);
 
         double[] expected = computePosterior(causes, causeMasks, flakeProbabilities);
         for (int index = 0; index < expected.length; index++) {
