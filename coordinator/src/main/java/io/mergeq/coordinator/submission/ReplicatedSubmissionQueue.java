@@ -1,9 +1,11 @@
 package io.mergeq.coordinator.submission;
 
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.FinalChange;
+import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.UndecidedChanges;
@@ -31,6 +33,15 @@ record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueu
                 .flatMap(outcome ->
                         Stream.ofNullable(findFinalChange(outcome.spec().id())))
                 .toList();
+    }
+
+    @Override
+    public Optional<LandingIntent> findIntent(String tipCommit) {
+        try {
+            return IntentSearch.findIntent(service.getHistory(), tipCommit);
+        } catch (CursorExpiredException e) {
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -106,7 +106,7 @@ public final class BranchSubmitter {
             mirrorCloned = true;
         }
         FetchedBranch branch = reader.readBranch(request.ref(), fetcher.fetchTips(request.ref()));
-        LandedChanges landed = new LandedChanges(mirror, reader, queue, branch, queueMainline);
+        LandedChanges landed = new LandedChanges(reader, queue, branch, queueMainline);
         BranchStack stack =
                 BranchStack.computeStack(branch, AcceptedBranch.fromSubmissions(state.submissions()), landed);
         AcceptedBranch previous = stack.previous();

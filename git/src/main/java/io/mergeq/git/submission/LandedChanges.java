@@ -1,21 +1,20 @@
 package io.mergeq.git.submission;
 
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.LandingIntent;
 import io.mergeq.git.GitException;
-import io.mergeq.git.Mirror;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The landed changes that matter to one analysis: those whose commits the branch may contain, and those that land meanwhile. */
 final class LandedChanges {
-    private final Mirror mirror;
-    private final BranchReader reader;
     private final SubmissionQueue queue;
+    private final String mainlineBeforeFetch;
     private final String fetchedMainline;
     private final Set<ChangeId> fetchedIds;
     private final Set<ChangeId> mergedIds = new HashSet<>();
@@ -23,12 +22,11 @@ final class LandedChanges {
     private String queueMainline;
 
     /** Reads the fetched mainline. {@code queueMainline} was the queue's mainline before the fetch of {@code branch}. */
-    LandedChanges(Mirror mirror, BranchReader reader, SubmissionQueue queue, FetchedBranch branch, String queueMainline)
+    LandedChanges(BranchReader reader, SubmissionQueue queue, FetchedBranch branch, String queueMainline)
             throws GitException {
-        this.mirror = mirror;
-        this.reader = reader;
         this.queue = queue;
         this.fetchedMainline = branch.mainlineCommit();
+        this.mainlineBeforeFetch = queueMainline;
         this.queueMainline = queueMainline;
         String forkPoint = reader.findForkPoint(branch);
         fetchedIds = readChangeIds(reader, branch, forkPoint, fetchedMainline);
@@ -69,23 +67,31 @@ final class LandedChanges {
                 .toList();
     }
 
-    /** Reads the landings up to {@code mainline}. Returns false if it differs from the fetched one by more than landings. */
-    boolean advanceMainline(String mainline) throws GitException {
+    /**
+     * Reads the landings up to {@code mainline} from their intents, which spares a second fetch. Returns false unless
+     * {@code mainline} is known to differ from the fetched one by landings alone.
+     */
+    boolean advanceMainline(String mainline) {
         if (mainline.equals(queueMainline)) {
             return true;
         }
-        mirror.fetchCommits(List.of(mainline));
-        List<BranchReader.MainlineCommit> commits = reader.readMainlineCommits(fetchedMainline, mainline);
-        laterChanges = commits.stream()
-                .flatMap(commit -> findLandedChange(commit.change()).stream())
-                .toList();
+        List<ChangeId> laterIds = new ArrayList<>();
+        for (String commit = mainline; !commit.equals(fetchedMainline); ) {
+            Optional<LandingIntent> intent = queue.findIntent(commit);
+            if (intent.isEmpty() || commit.equals(mainlineBeforeFetch)) {
+                return false;
+            }
+            laterIds.addAll(0, intent.get().getChanges());
+            commit = intent.get().baseCommit();
+        }
+        laterChanges =
+                laterIds.stream().flatMap(id -> findLandedChange(id).stream()).toList();
         queueMainline = mainline;
-        return laterChanges.size() == commits.size() && mirror.isAncestor(fetchedMainline, mainline);
+        return laterChanges.size() == laterIds.size();
     }
 
-    private Optional<AcceptedBranch> findLandedChange(@Nullable ChangeId id) {
-        return Optional.ofNullable(id)
-                .map(queue::findFinalChange)
+    private Optional<AcceptedBranch> findLandedChange(ChangeId id) {
+        return Optional.ofNullable(queue.findFinalChange(id))
                 .filter(change -> change.outcome().isLanded())
                 .map(change -> AcceptedBranch.fromSubmission(change.toSubmission()));
     }

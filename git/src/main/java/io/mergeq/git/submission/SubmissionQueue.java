@@ -3,6 +3,7 @@ package io.mergeq.git.submission;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.FinalChange;
+import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.UndecidedChanges;
 import java.util.List;
@@ -20,6 +21,9 @@ public interface SubmissionQueue {
 
     /** Returns up to {@code limit} of the most recently resolved changes. */
     List<FinalChange> listRecentFinalChanges(int limit);
+
+    /** Finds a recent intent that ends with {@code tipCommit}. It may miss one that precedes the latest direct push. */
+    Optional<LandingIntent> findIntent(String tipCommit);
 
     Optional<Rejection> executeCommand(Command command);
 }

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class TestQueue implements SubmissionQueue {
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(history);
     private final List<ChangeId> finalIds = new ArrayList<>();
+    private final Map<String, LandingIntent> intentsByTip = new ConcurrentHashMap<>();
 
     TestQueue(Path directory) throws IOException {
         this.directory = directory;
@@ -136,7 +138,10 @@ final class TestQueue implements SubmissionQueue {
                         0);
         assertThat(result.failure()).isNull();
         mirror.getRemoteGit().runCommand("push", Mirror.REMOTE, result.tip() + ":refs/heads/main");
-        observeMainline(List.of(new LandingIntent.Member(change.getId(), result.tip())));
+        List<LandingIntent.Member> members = List.of(new LandingIntent.Member(change.getId(), result.tip()));
+        intentsByTip.put(
+                result.tip(), new LandingIntent(id, remote.resolveRevision(result.tip() + "^"), "", 0, members));
+        observeMainline(members);
         return remote.getRemoteGit()
                 .runCommand("diff-tree", "-r", "-z", "--name-only", "main^", "main")
                 .splitFields();
@@ -172,6 +177,11 @@ final class TestQueue implements SubmissionQueue {
                 .limit(limit)
                 .map(id -> Objects.requireNonNull(history.findChange(id)))
                 .toList();
+    }
+
+    @Override
+    public Optional<LandingIntent> findIntent(String tipCommit) {
+        return Optional.ofNullable(intentsByTip.get(tipCommit));
     }
 
     @Override
