@@ -27,12 +27,12 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs branch submissions on a bounded pool of threads, and on the leader deletes the pins that are no longer used. */
+/** Runs branch submissions on a bounded pool of threads, keeps the mirror current, and on the leader deletes the pins that are no longer used. */
 public final class BranchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BranchService.class);
     private static final int THREAD_COUNT = 16;
     private static final int MAX_SUBMISSIONS_IN_PROGRESS = 1_024;
-    private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(10);
 
     private final QueueService service;
     private final Mirror mirror;
@@ -42,9 +42,9 @@ public final class BranchService implements AutoCloseable {
     private final ExecutorService submissionExecutor =
             Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("mergeq-submit-%d"));
     private final ScheduledExecutorService maintenanceExecutor =
-            Executors.newSingleThreadScheduledExecutor(createThreadFactory("mergeq-pins"));
-    private boolean mirrorFetched;
-    private long cleanedEventSequence = -1;
+            Executors.newSingleThreadScheduledExecutor(createThreadFactory("mergeq-repository"));
+    private boolean warmedUp;
+    private long maintainedEventSequence = -1;
 
     private BranchService(CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
         SubmissionQueue queue = new ReplicatedSubmissionQueue(service);
@@ -64,7 +64,7 @@ public final class BranchService implements AutoCloseable {
             CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
         BranchService branches = new BranchService(config, service, mirror, targets);
         Future<?> unused = branches.maintenanceExecutor.scheduleWithFixedDelay(
-                branches::runMaintenance, 0, CLEANUP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                branches::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return branches;
     }
 
@@ -97,17 +97,20 @@ public final class BranchService implements AutoCloseable {
 
     private void runMaintenance() {
         try {
-            if (!mirrorFetched) {
-                // Otherwise the first submission on a follower would wait for the clone.
-                mirror.fetchMainline();
-                mirrorFetched = true;
-            }
             long eventSequence = service.getHistory().getLastEventSequence();
-            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER
-                    && eventSequence != cleanedEventSequence) {
-                pins.deleteUnusedPins();
-                cleanedEventSequence = eventSequence;
+            if (eventSequence == maintainedEventSequence) {
+                return;
             }
+            // On a follower, this is the only regular fetch that lets git collect garbage.
+            String mainlineCommit = mirror.fetchMainline();
+            if (!warmedUp) {
+                warmedUp = true;
+                submitter.warmUpCaches(mainlineCommit);
+            }
+            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER) {
+                pins.deleteUnusedPins();
+            }
+            maintainedEventSequence = eventSequence;
         } catch (IOException | RuntimeException e) {
             LOG.warn("Repository maintenance failed and will be repeated: {}", e.getMessage());
         }

@@ -7,6 +7,7 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitTask;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.util.ArrayList;
@@ -58,8 +59,9 @@ final class BranchAnalyzer {
                     failure.reason(),
                     "stack ancestor " + failure.change() + " does not apply to the mainline: " + failure.message());
         }
+        GitTask<String> pin = GitTask.startTask(() -> pins.createPin(branch, expiresAtMs));
         DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
-        return new AnalyzedBranch(id, branch, stack, diff, pins.createPin(branch, expiresAtMs), null);
+        return new AnalyzedBranch(id, branch, stack, diff, pin.run(), null);
     }
 
     private static BuildRequest.TreeChange createTreeChange(ChangeId id, GitChange change) {

@@ -31,6 +31,7 @@ public final class BranchSubmitter {
     private static final Duration MIN_PIN_LIFETIME = Duration.ofMinutes(10);
 
     private final Mirror mirror;
+    private final TargetAnalyzer targets;
     private final SubmissionQueue queue;
     private final BranchFetcher fetcher;
     private final BranchReader reader;
@@ -52,6 +53,7 @@ public final class BranchSubmitter {
             Duration targetTimeout,
             Clock clock) {
         this.mirror = mirror;
+        this.targets = targets;
         this.queue = queue;
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
@@ -61,6 +63,25 @@ public final class BranchSubmitter {
         this.pinLifetimeMs =
                 MIN_PIN_LIFETIME.plus(targetTimeout.multipliedBy(4)).toMillis();
         this.clock = clock;
+    }
+
+    /**
+     * Analyzes the fetched {@code mainlineCommit} as an empty branch and discards the result, so that the first
+     * submission finds the target graph cached and its classes loaded.
+     */
+    public void warmUpCaches(String mainlineCommit) throws IOException {
+        FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
+        BranchStack stack =
+                BranchStack.computeStack(branch, List.of(), new LandedChanges(reader, queue, branch, mainlineCommit));
+        new AnalyzedBranch(
+                        ChangeId.MAINLINE,
+                        branch,
+                        stack,
+                        targets.analyzeDiff(mainlineCommit, mainlineCommit),
+                        null,
+                        null)
+                .createChange(List.of(), maxTargetCount)
+                .toPayload();
     }
 
     /**
