@@ -37,7 +37,9 @@ final class BranchFetcher {
             String mainlineRef = INCOMING_PREFIX + index + "-mainline";
             GitResult fetch = mirror.fetchRefs(List.of("+" + fullName + ":" + branchRef, "+HEAD:" + mainlineRef));
             if (fetch.errorOutput().contains("couldn't find remote ref refs/")) {
-                throw new InvalidBranchException(name, "does not exist in the repository; push it first");
+                throw new InvalidBranchException(
+                        name,
+                        "does not exist in the repository; push it first, and give the branch's name on the remote, not origin/NAME or a commit id");
             }
             fetch.requireSuccess();
             // A tag is peeled to whatever it names: ^{commit} would print an error, as damage does.

@@ -1,5 +1,13 @@
 package io.mergeq.git.targets;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.Lists;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.YamlSection;
 import io.mergeq.core.ChangeSpec;
@@ -7,6 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Parses the targets file and the output of the target command, which have one format. */
@@ -15,6 +26,18 @@ final class GraphParser {
     private static final int MAX_PATH_LENGTH = 4_096;
     private static final String FORMAT = "mergeq-targets/1";
     private static final int MAX_NAME_LENGTH = 1_000;
+
+    /** Reads an absent or null field as an empty one, and refuses a null element. */
+    private static final ObjectReader JSON_READER = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .defaultSetterInfo(JsonSetter.Value.construct(Nulls.AS_EMPTY, Nulls.FAIL))
+            .build()
+            .readerFor(JsonGraph.class);
+
+    private record JsonGraph(String format, List<JsonTarget> targets) {}
+
+    private record JsonTarget(String name, List<String> paths, List<String> dependencies) {}
 
     private GraphParser() {}
 
@@ -27,10 +50,45 @@ final class GraphParser {
 
     /** Throws a {@link ConfigException} with {@code sourceName}, the line and the field if {@code text} is invalid. */
     static TargetGraph parseGraph(String sourceName, String text) {
+        return new TargetGraph(tryParseJson(text).orElseGet(() -> parseYaml(sourceName, text)));
+    }
+
+    /**
+     * Reads a valid graph in JSON, which is a subset of YAML that can be parsed several times faster. For any other
+     * {@code text} it returns empty, and the YAML parser finds the line of an error.
+     */
+    private static Optional<List<Target>> tryParseJson(String text) {
+        try {
+            JsonGraph graph = text.startsWith("{") ? JSON_READER.readValue(text) : null;
+            if (graph == null || !graph.format().equals(FORMAT)) {
+                return Optional.empty();
+            }
+            List<Target> targets = graph.targets().stream()
+                    .map(target -> new Target(
+                            parseName(target.name()),
+                            Lists.transform(target.paths(), GraphParser::parsePath),
+                            target.dependencies()))
+                    .toList();
+            Set<String> names = targets.stream().map(Target::name).collect(Collectors.toSet());
+            boolean valid = !targets.isEmpty()
+                    && names.size() == targets.size()
+                    && countInputs(targets) <= MAX_INPUT_COUNT
+                    && targets.stream().allMatch(target -> names.containsAll(target.dependencies()));
+            return valid ? Optional.of(targets) : Optional.empty();
+        } catch (JsonProcessingException | IllegalArgumentException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static long countInputs(List<Target> targets) {
+        return targets.stream().mapToLong(Target::countInputs).sum();
+    }
+
+    private static List<Target> parseYaml(String sourceName, String text) {
         return YamlSection.readText(sourceName, text, FORMAT, root -> {
             Map<String, YamlSection> sectionsByName = new HashMap<>();
             List<Target> targets = root.requireSections("targets", section -> readTarget(section, sectionsByName));
-            if (targets.stream().mapToLong(Target::countInputs).sum() > MAX_INPUT_COUNT) {
+            if (countInputs(targets) > MAX_INPUT_COUNT) {
                 throw root.createFieldError(
                         "targets", "must have at most " + MAX_INPUT_COUNT + " paths and dependencies");
             }
@@ -42,7 +100,7 @@ final class GraphParser {
                     }
                 }
             }
-            return new TargetGraph(targets);
+            return targets;
         });
     }
 
@@ -69,17 +127,20 @@ final class GraphParser {
     }
 
     private static String parsePath(String text) {
-        if (text.length() > MAX_PATH_LENGTH) {
-            throw new IllegalArgumentException("must have at most " + MAX_PATH_LENGTH + " characters");
+        if (text.isEmpty() || text.length() > MAX_PATH_LENGTH) {
+            throw new IllegalArgumentException("must have 1 to " + MAX_PATH_LENGTH + " characters");
         }
-        List<String> segments = Stream.of(text.split("/", -1))
-                .filter(segment -> !segment.isEmpty() && !segment.equals("."))
-                .toList();
-        if (text.contains("*") || segments.contains("..")) {
+        String enclosedText = "/" + text + "/";
+        if (text.contains("*") || enclosedText.contains("/../")) {
             throw new IllegalArgumentException(
                     "must be a file or directory of the repository, without '*' or '..', but was '" + text + "'");
         }
+        String path = enclosedText.contains("//") || enclosedText.contains("/./")
+                ? Stream.of(text.split("/", -1))
+                        .filter(segment -> !segment.isEmpty() && !segment.equals("."))
+                        .collect(Collectors.joining("/"))
+                : text;
         // The cached graphs repeat nearly all of one another's paths.
-        return String.join("/", segments).intern();
+        return path.intern();
     }
 }

@@ -1,7 +1,7 @@
 package io.mergeq.git.targets;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
-import java.util.TreeSet;
 
 /**
  * A node of the build graph.
@@ -11,8 +11,8 @@ import java.util.TreeSet;
  */
 public record Target(String name, List<String> paths, List<String> dependencies) {
     public Target {
-        paths = List.copyOf(new TreeSet<>(paths));
-        dependencies = List.copyOf(new TreeSet<>(dependencies));
+        paths = List.copyOf(ImmutableSortedSet.copyOf(paths));
+        dependencies = List.copyOf(ImmutableSortedSet.copyOf(dependencies));
     }
 
     int countInputs() {

@@ -7,23 +7,21 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** An immutable index of targets. Several definitions of one name count as their union. */
 final class TargetGraph {
     static final TargetGraph EMPTY = new TargetGraph(List.of());
 
     private final Set<Target> targets;
-    private final NavigableMap<String, Set<String>> ownersByPath = new TreeMap<>();
+    private final PathIndex pathIndex;
     private final Map<String, Set<String>> dependencies = new HashMap<>();
     private final Map<String, Set<String>> dependents = new HashMap<>();
 
     TargetGraph(Collection<Target> targets) {
         this.targets = new LinkedHashSet<>(targets);
+        this.pathIndex = new PathIndex(targets);
         for (Target target : targets) {
-            target.paths().forEach(path -> addEntry(ownersByPath, path, target.name()));
             for (String dependency : target.dependencies()) {
                 addEntry(dependencies, target.name(), dependency);
                 addEntry(dependents, dependency, target.name());
@@ -45,11 +43,7 @@ final class TargetGraph {
 
     /** Returns the targets that list {@code path} or a directory that contains it. */
     Set<String> findOwners(String path) {
-        Set<String> owners = new HashSet<>(ownersByPath.getOrDefault("", Set.of()));
-        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-            owners.addAll(ownersByPath.getOrDefault(path.substring(0, end), Set.of()));
-        }
-        return owners;
+        return pathIndex.findOwners(path);
     }
 
     /** Returns the definitions of this graph that {@code other} lacks or defines differently. */
@@ -69,8 +63,7 @@ final class TargetGraph {
         Set<String> newDependencies = new HashSet<>(target.dependencies());
         for (String path : newPaths) {
             newDependencies.addAll(findOwners(path));
-            String prefix = path.isEmpty() ? "" : path + "/";
-            ownersByPath.subMap(prefix, prefix + Character.MAX_VALUE).values().forEach(newDependencies::addAll);
+            newDependencies.addAll(pathIndex.findOwnersInside(path));
         }
         newDependencies.removeAll(getDependencies(name));
         newDependencies.remove(name);

@@ -19,6 +19,37 @@ class GraphParserTest {
         assertThat(graph.findOwners("library/b.c")).isEmpty();
     }
 
+    @Test
+    void readsJsonThatYamlParserRefuses() {
+        TargetGraph graph = GraphParser.parseGraph("output", """
+                {\n\t"format": "mergeq-targets\\/1", "targets": [
+                {"name": "a", "paths": ["./lib/"], "dependencies": null}, {"name": "b", "dependencies": ["a"]}]}
+                """);
+
+        assertThat(graph.findOwners("lib/a.c")).containsExactly("a");
+        assertThat(graph.getDependents("a")).containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [{"name": "a"}, {"name": "a"}]         | is defined more than once
+            [{"name": "a", "name": "b"}]           | is set more than once
+            [{"name": "a", "dependencies": ["b"]}] | is not the name of a target
+            [{"name": "a", "deps": []}]            | unknown field
+            [{"name": "a", "paths": [""]}]         | must be a single non-empty value
+            [{"name": "a", "paths": ["a/.."]}]     | must be a file or directory
+            [{"paths": ["lib"]}]                   | is required
+            [null]                                 | must be a mapping
+            []                                     | at least one element
+            """)
+    void namesLineOfErrorInJson(String targets, String expectedMessage) {
+        String text = "{\"format\": \"mergeq-targets/1\",\n\"targets\": " + targets + "}";
+
+        assertThatThrownBy(() -> GraphParser.parseGraph("output", text))
+                .hasMessageStartingWith("output:2: ")
+                .hasMessageContaining(expectedMessage);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             [{name: a}, {name: a}]           | is defined more than once
