@@ -9,12 +9,19 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.QueueEvent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Serves the event log from a cursor, which is the sequence of the last event that the client has seen. */
 record EventRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
+    private static final int EVENTS_PER_READ = 100;
+
+    /** An event can list thousands of targets or dependencies, so the event count alone does not bound a page's size. */
+    private static final int MAX_PAGE_ELEMENT_COUNT = 200_000;
 
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/events", this::getEvents);
@@ -40,13 +47,31 @@ record EventRoutes(QueueService service) {
 
     EventPage readPage(long cursor, int limit) {
         try {
-            List<LogEntry> entries = service.getHistory().readEvents(cursor, limit).stream()
-                    .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event()))
-                    .toList();
+            HistoryReader history = service.getHistory();
+            long eventCount = Math.min(limit, history.getLastEventSequence() - cursor);
+            List<LogEntry> entries = new ArrayList<>();
+            int elementCount = 0;
+            while (entries.size() < eventCount && elementCount < MAX_PAGE_ELEMENT_COUNT) {
+                int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
+                for (LoggedEvent logged : history.readEvents(cursor + entries.size(), readCount)) {
+                    entries.add(LogEntry.fromQueueEvent(logged.timeMs(), logged.event()));
+                    elementCount += countListElements(logged.event());
+                }
+            }
             return new EventPage(entries, cursor + entries.size());
         } catch (CursorExpiredException e) {
             throw new ApiException(
                     new ApiError(ErrorCode.CURSOR_EXPIRED, String.valueOf(e.getMessage()), "cursor", null));
         }
+    }
+
+    private static int countListElements(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFunded funded) {
+            return funded.build().assumesLanded().size()
+                    + funded.build().assumesNotLanded().size();
+        }
+        return event instanceof QueueEvent.ChangeAccepted accepted
+                ? accepted.spec().targets().size()
+                : 0;
     }
 }

@@ -20,8 +20,11 @@ import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.BuildState;
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
 import io.mergeq.core.SessionId;
+import io.mergeq.core.Submission;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +130,26 @@ class ReadRoutesTest {
         assertThat(server.client.getEvents(second.nextCursor(), 3, Duration.ofMillis(10)))
                 .isEqualTo(
                         new EventPage(List.of(), server.client.getQueueSummary().eventCursor()));
+    }
+
+    @Test
+    void endsPageOfLargeEventsBeforeItsLimit() {
+        long cursor = server.client.getQueueSummary().eventCursor();
+        List<String> targets =
+                IntStream.range(0, 2_000).mapToObj(index -> "t" + index).toList();
+        for (int index = 0; index < 101; index++) {
+            ChangeSpec spec = new ChangeSpec(new ChangeId("large-" + index), "author", "", targets, 1, null);
+            server.service.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("", "", List.of()), "author", "")));
+        }
+
+        EventPage first = server.client.getEvents(cursor, 1_000, Duration.ZERO);
+
+        assertThat(first.events()).hasSize(100);
+        assertThat(server.client
+                        .getEvents(first.nextCursor(), 1_000, Duration.ZERO)
+                        .events())
+                .hasSize(1);
     }
 
     @Test
