@@ -35,4 +35,24 @@ public record QueueSnapshot(
             @Nullable HoldReason holdReason,
             int fundedBuildCount,
             List<BuildRecord> builds) {}
+
+    /** Returns this state without the closed sessions, and with no future build id below {@code minBuildId}. */
+    public QueueSnapshot withNewEpoch(long minBuildId) {
+        return new QueueSnapshot(
+                initialized,
+                controlLog,
+                timeMs,
+                nextSequence,
+                Math.max(minBuildId, nextBuildId),
+                lastConclusiveResultAtMs,
+                budget,
+                finalCounts,
+                landingPause,
+                sessions,
+                List.of(),
+                drainedWorkers,
+                mainline,
+                changes,
+                orphanedBuilds);
+    }
 }

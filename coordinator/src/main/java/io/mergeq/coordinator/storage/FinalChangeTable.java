@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The final changes in resolution order, indexed by id, state and author. One thread writes; any thread reads. */
@@ -60,9 +61,10 @@ final class FinalChangeTable {
     }
 
     List<ChangeOutcome> getRecentOutcomes(int count) {
-        byte[] startKey = HistoryKeys.CHANGES.createKey(Math.max(0, changeCount - count));
-        return store.scanValues(startKey, HistoryKeys.CHANGES.createKey(Long.MAX_VALUE), count).stream()
-                .map(value -> FinalChangeCodec.decodeChange(value).outcome())
+        long endIndex = changeCount;
+        // A row can be much larger than its decoded outcome, so only one is held at a time.
+        return LongStream.range(Math.max(0, endIndex - count), endIndex)
+                .mapToObj(index -> readChange(index).outcome())
                 .toList();
     }
 

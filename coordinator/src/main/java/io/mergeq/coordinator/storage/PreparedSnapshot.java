@@ -2,9 +2,12 @@ package io.mergeq.coordinator.storage;
 
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.protocol.storage.SnapshotCodec;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**
@@ -34,7 +37,7 @@ public final class PreparedSnapshot {
         try {
             Files.createDirectories(directory);
             List<Path> historyFiles = history.saveCheckpoint(directory, position);
-            StorageFiles.writeSyncedFile(directory.resolve(QUEUE_FILE_NAME), SnapshotCodec.encodeSnapshot(queue));
+            writeQueueFile(directory.resolve(QUEUE_FILE_NAME));
             new SnapshotManifest(position, historyFiles).writeTo(directory);
             StorageFiles.syncPath(directory);
         } catch (IOException exception) {
@@ -56,5 +59,13 @@ public final class PreparedSnapshot {
 
     public long getFinalChangeCount() {
         return position.finalChangeCount();
+    }
+
+    private void writeQueueFile(Path file) throws IOException {
+        try (OutputStream output =
+                new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
+            SnapshotCodec.writeSnapshot(queue, output);
+        }
+        StorageFiles.syncPath(file);
     }
 }

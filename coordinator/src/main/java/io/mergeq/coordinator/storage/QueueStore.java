@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import com.google.common.io.MoreFiles;
 import io.mergeq.core.Build;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.ChangeId;
@@ -10,13 +11,10 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.Submission;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
-import io.mergeq.protocol.storage.Envelope;
 import io.mergeq.protocol.storage.LogEntry;
 import io.mergeq.protocol.storage.SnapshotCodec;
-import io.mergeq.protocol.storage.SnapshotProto;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +135,7 @@ public final class QueueStore implements AutoCloseable {
         try {
             SnapshotManifest manifest = SnapshotManifest.readManifest(directory);
             Path queueFile = directory.resolve(PreparedSnapshot.QUEUE_FILE_NAME);
-            QueueSnapshot queue = SnapshotCodec.decodeSnapshot(Files.readAllBytes(queueFile), queueFile.toString());
+            QueueSnapshot queue = SnapshotCodec.readSnapshot(MoreFiles.asByteSource(queueFile), queueFile.toString());
             history.restoreCheckpoint(manifest.historyFiles(), manifest.position());
             stateMachine = QueueStateMachine.restoreSnapshot(queue, history);
         } catch (IOException exception) {
@@ -155,15 +153,8 @@ public final class QueueStore implements AutoCloseable {
      */
     public void startEpoch(long minBuildId) {
         requireIntactState();
-        var queue = Envelope.unwrapMessage(
-                SnapshotCodec.encodeSnapshot(stateMachine.createSnapshot()),
-                SnapshotProto.QueueSnapshot.parser(),
-                "the queue");
-        byte[] updated = Envelope.wrapMessage(queue.toBuilder()
-                .clearClosedSessions()
-                .setNextBuildId(Math.max(minBuildId, queue.getNextBuildId()))
-                .build());
-        stateMachine = QueueStateMachine.restoreSnapshot(SnapshotCodec.decodeSnapshot(updated, "the queue"), history);
+        stateMachine =
+                QueueStateMachine.restoreSnapshot(stateMachine.createSnapshot().withNewEpoch(minBuildId), history);
     }
 
     @Override

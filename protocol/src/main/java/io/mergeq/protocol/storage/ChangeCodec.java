@@ -1,5 +1,7 @@
 package io.mergeq.protocol.storage;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Payload;
@@ -8,6 +10,9 @@ import java.util.List;
 
 /** Converts submitted changes to and from Protobuf messages. */
 public final class ChangeCodec {
+    /** Thousands of builds can list the same dependency, and an object for each mention would fill the heap. */
+    private static final Interner<ChangeId> IDS = Interners.newWeakInterner();
+
     private ChangeCodec() {}
 
     public static TypesProto.Payload encodePayload(Payload payload) {
@@ -67,6 +72,6 @@ public final class ChangeCodec {
     }
 
     static List<ChangeId> decodeIds(List<String> ids) {
-        return ids.stream().map(ChangeId::new).toList();
+        return ids.stream().map(id -> IDS.intern(new ChangeId(id))).toList();
     }
 }

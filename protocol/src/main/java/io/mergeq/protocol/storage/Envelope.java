@@ -1,10 +1,16 @@
 package io.mergeq.protocol.storage;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /** Frames a stored message: one byte of format version, the message, and the big-endian CRC-32C of both. */
 public final class Envelope {
@@ -34,15 +40,35 @@ public final class Envelope {
         int checksumOffset = bytes.length - CHECKSUM_BYTES;
         if (checksumOffset < VERSION_BYTES
                 || ByteBuffer.wrap(bytes).getInt(checksumOffset) != computeChecksum(bytes, checksumOffset)) {
-            throw new StoredFormatException(
-                    sourceName + " is corrupt: checksum mismatch in " + bytes.length + " bytes");
+            throw createChecksumError(sourceName, bytes.length);
         }
-        int version = Byte.toUnsignedInt(bytes[0]);
-        if (version != FORMAT_VERSION) {
-            throw new StoredFormatException(sourceName + " has format version " + version
-                    + ", but this release reads only version " + FORMAT_VERSION);
-        }
+        requireSupportedVersion(bytes[0], sourceName);
         return parseMessage(ByteBuffer.wrap(bytes, VERSION_BYTES, checksumOffset - VERSION_BYTES), parser, sourceName);
+    }
+
+    /** Writes the envelope of the message that is the concatenation of {@code parts}, which are encoded one at a time. */
+    static void writeMessageParts(Iterable<? extends MessageLite> parts, OutputStream output) throws IOException {
+        CheckedOutputStream checkedOutput = new CheckedOutputStream(output, new CRC32C());
+        checkedOutput.write(FORMAT_VERSION);
+        for (MessageLite part : parts) {
+            part.writeTo(checkedOutput);
+        }
+        output.write(Ints.toByteArray((int) checkedOutput.getChecksum().getValue()));
+    }
+
+    /** Verifies {@code envelope} as {@link #unwrapMessage} does, in constant memory, and returns the bytes of its message. */
+    static ByteSource verifyEnvelope(ByteSource envelope, String sourceName) throws IOException {
+        long checksumOffset = envelope.size() - CHECKSUM_BYTES;
+        if (checksumOffset < VERSION_BYTES
+                || Ints.fromByteArray(
+                                envelope.slice(checksumOffset, CHECKSUM_BYTES).read())
+                        != envelope.slice(0, checksumOffset)
+                                .hash(Hashing.crc32c())
+                                .asInt()) {
+            throw createChecksumError(sourceName, envelope.size());
+        }
+        requireSupportedVersion(envelope.slice(0, VERSION_BYTES).read()[0], sourceName);
+        return envelope.slice(VERSION_BYTES, checksumOffset - VERSION_BYTES);
     }
 
     /** Returns the CRC-32C of the first {@code length} bytes. */
@@ -58,5 +84,16 @@ public final class Envelope {
         } catch (InvalidProtocolBufferException exception) {
             throw new StoredFormatException(sourceName + " is corrupt: " + exception.getMessage(), exception);
         }
+    }
+
+    private static void requireSupportedVersion(byte version, String sourceName) {
+        if (version != FORMAT_VERSION) {
+            throw new StoredFormatException(sourceName + " has format version " + Byte.toUnsignedInt(version)
+                    + ", but this release reads only version " + FORMAT_VERSION);
+        }
+    }
+
+    private static StoredFormatException createChecksumError(String sourceName, long byteCount) {
+        return new StoredFormatException(sourceName + " is corrupt: checksum mismatch in " + byteCount + " bytes");
     }
 }

@@ -1,22 +1,68 @@
 package io.mergeq.protocol.storage;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.ByteSource;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import io.mergeq.core.ControlLog;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.HoldReason;
 import io.mergeq.core.LandingPause;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.SessionId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Converts the pending state to and from bytes that hold a format version and a checksum. */
+/**
+ * Converts the pending state to and from an {@link Envelope}, one change at a time. Each build repeats the ids of its
+ * dependencies, so the encoded state can be ten times larger than the state on the heap.
+ */
 public final class SnapshotCodec {
+    private static final int READ_BUFFER_BYTES = 64 << 10;
+
     private SnapshotCodec() {}
 
-    /** Encodes {@code snapshot}. Equal snapshots give equal bytes. */
-    public static byte[] encodeSnapshot(QueueSnapshot snapshot) {
+    /** Writes {@code snapshot} to {@code output}, which stays open. Equal snapshots give equal bytes. */
+    public static void writeSnapshot(QueueSnapshot snapshot, OutputStream output) throws IOException {
+        var changeParts = Iterables.transform(
+                snapshot.changes(),
+                change -> SnapshotProto.QueueSnapshot.newBuilder()
+                        .addChanges(encodeChange(change))
+                        .build());
+        Envelope.writeMessageParts(Iterables.concat(List.of(encodeOtherFields(snapshot)), changeParts), output);
+    }
+
+    /** Reads a snapshot, or throws a {@link StoredFormatException} that names {@code sourceName}. */
+    public static QueueSnapshot readSnapshot(ByteSource source, String sourceName) throws IOException {
+        List<QueueSnapshot.Change> changes = new ArrayList<>();
+        UnknownFieldSet.Builder otherFields = UnknownFieldSet.newBuilder();
+        try (InputStream stream = Envelope.verifyEnvelope(source, sourceName).openStream()) {
+            CodedInputStream input = CodedInputStream.newInstance(stream, READ_BUFFER_BYTES);
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                if (WireFormat.getTagFieldNumber(tag) == SnapshotProto.QueueSnapshot.CHANGES_FIELD_NUMBER) {
+                    changes.add(decodeChange(SnapshotProto.QueueSnapshot.Change.parseFrom(input.readByteArray())));
+                } else {
+                    otherFields.mergeFieldFrom(tag, input);
+                }
+                // The stream otherwise refuses input beyond 2 GiB.
+                input.resetSizeCounter();
+            }
+            return decodeSnapshot(
+                    SnapshotProto.QueueSnapshot.parseFrom(otherFields.build().toByteArray()), List.copyOf(changes));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new StoredFormatException(sourceName + " is corrupt: " + exception.getMessage(), exception);
+        }
+    }
+
+    private static SnapshotProto.QueueSnapshot encodeOtherFields(QueueSnapshot snapshot) {
         var message = SnapshotProto.QueueSnapshot.newBuilder()
                 .setQueueInitialized(snapshot.initialized())
                 .setControlVersion(snapshot.controlLog().version())
@@ -44,13 +90,11 @@ public final class SnapshotCodec {
         }
         snapshot.sessions().forEach(session -> message.addSessions(BuildCodec.encodeSession(session)));
         snapshot.closedSessions().forEach(session -> message.addClosedSessions(session.value()));
-        snapshot.changes().forEach(change -> message.addChanges(encodeChange(change)));
-        return Envelope.wrapMessage(message.build());
+        return message.build();
     }
 
-    /** Decodes a snapshot, or throws a {@link StoredFormatException} that names {@code sourceName}. */
-    public static QueueSnapshot decodeSnapshot(byte[] bytes, String sourceName) {
-        var message = Envelope.unwrapMessage(bytes, SnapshotProto.QueueSnapshot.parser(), sourceName);
+    private static QueueSnapshot decodeSnapshot(
+            SnapshotProto.QueueSnapshot message, List<QueueSnapshot.Change> changes) {
         Map<FinalState, Long> finalCounts = message.getFinalCountsList().stream()
                 .collect(Collectors.toUnmodifiableMap(
                         count -> EnumCodec.convertEnum(count.getState(), FinalState.class),
@@ -78,9 +122,7 @@ public final class SnapshotCodec {
                 message.getClosedSessionsList().stream().map(SessionId::new).toList(),
                 List.copyOf(message.getDrainedWorkersList()),
                 MainlineCodec.decodeSnapshot(message.getMainline()),
-                message.getChangesList().stream()
-                        .map(SnapshotCodec::decodeChange)
-                        .toList(),
+                changes,
                 BuildCodec.decodeRecords(message.getOrphanedBuildsList()));
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.protocol.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteSource;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.Command;
@@ -10,6 +11,8 @@ import io.mergeq.core.FinalChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.Rejection;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -35,10 +38,23 @@ class StoredFormatTest {
     }
 
     @Property(seed = "1", tries = 200)
-    void snapshotRoundTrips(@ForAll long seed) {
+    void snapshotRoundTrips(@ForAll long seed) throws IOException {
         QueueSnapshot snapshot = new RandomValues(seed).generateValue(QueueSnapshot.class);
-        assertThat(SnapshotCodec.decodeSnapshot(SnapshotCodec.encodeSnapshot(snapshot), "snapshot"))
-                .isEqualTo(snapshot);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        SnapshotCodec.writeSnapshot(snapshot, output);
+        byte[] singleMessage = Envelope.wrapMessage(
+                Envelope.unwrapMessage(output.toByteArray(), SnapshotProto.QueueSnapshot.parser(), "snapshot"));
+
+        for (byte[] bytes : List.of(output.toByteArray(), singleMessage)) {
+            assertThat(SnapshotCodec.readSnapshot(ByteSource.wrap(bytes), "snapshot"))
+                    .isEqualTo(snapshot);
+        }
+    }
+
+    @Test
+    void decodedDependencyListsShareTheirIds() {
+        assertThat(ChangeCodec.decodeIds(List.of("c1")).get(0))
+                .isSameAs(ChangeCodec.decodeIds(List.of("c0", "c1")).get(1));
     }
 
     @Property(seed = "1", tries = 200)
@@ -68,6 +84,8 @@ class StoredFormatTest {
                 assertThatThrownBy(() -> LogEntryCodec.decodeEntry(corrupt))
                         .isInstanceOf(StoredFormatException.class)
                         .hasMessageStartingWith("log entry is corrupt");
+                assertThatThrownBy(() -> Envelope.verifyEnvelope(ByteSource.wrap(corrupt), "file"))
+                        .hasMessageStartingWith("file is corrupt");
             }
         }
     }
