@@ -1,8 +1,12 @@
 package io.mergeq.worker;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildResult;
+import io.mergeq.core.Payload;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.worker.simulated.BuildModel;
 import io.mergeq.worker.simulated.SimulatedBuild;
@@ -24,7 +28,16 @@ public final class SimulatedExecutor implements BuildExecutor {
             Duration.ofSeconds(3),
             Duration.ZERO);
 
+    private static final int MAX_CACHED_PAYLOAD_CHARACTERS = 256 << 10;
+
     private final EventLoop loop;
+
+    /** The trees of conflicting changes repeat the same payloads. */
+    private final Cache<Payload, SimulationSpec> specsByPayload = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_CACHED_PAYLOAD_CHARACTERS)
+            .<Payload, SimulationSpec>weigher((payload, spec) -> payload.data().length())
+            .build();
 
     public SimulatedExecutor(EventLoop loop) {
         this.loop = loop;
@@ -35,12 +48,14 @@ public final class SimulatedExecutor implements BuildExecutor {
         return new TimedBuild(computeBuild(request), deadlineMs, onStopped);
     }
 
-    private static SimulatedBuild computeBuild(BuildRequest request) {
+    private SimulatedBuild computeBuild(BuildRequest request) {
         if (request.mainlineCommit() != null) {
             return MISSING_COMMAND;
         }
         try {
-            return BuildModel.computeBuild(request);
+            return BuildModel.computeBuild(
+                    request,
+                    change -> specsByPayload.asMap().computeIfAbsent(change.payload(), SimulationSpec::fromPayload));
         } catch (IllegalArgumentException e) {
             BuildReport report =
                     new BuildReport(BuildResult.LOST, List.of(), "cannot simulate the build: " + e.getMessage());
