@@ -74,17 +74,27 @@ public final class RefundBenchmark implements Callable<Integer> {
             BuildTimes times = BuildTimes.readActivityLogs(cluster.listNodes());
             Latencies latencies = new Latencies();
             IntSummaryStatistics slotCounts = new IntSummaryStatistics();
+            int unspentCount = 0;
             for (int trial = warmupCount; trial < warmupCount + trialCount; trial++) {
-                Refund refund = Refund.findLargestRefund(
+                List<Refund> refunds = Refund.findRefunds(
                         events.subList(cursors.get(trial), cursors.get(trial + 1)), getDefectiveId(trial));
-                latencies.addSample((double) refund.computeDurationMs(times));
-                slotCounts.accept(refund.cancelledBuilds().size());
+                latencies.addSample((double) refunds.stream()
+                        .mapToLong(refund -> refund.computeDurationMs(times))
+                        .max()
+                        .orElseThrow());
+                slotCounts.accept(refunds.stream()
+                        .mapToInt(refund -> refund.cancelledBuilds().size())
+                        .max()
+                        .orElseThrow());
+                unspentCount +=
+                        refunds.stream().mapToInt(Refund::countUnspentSlots).sum();
             }
             System.out.printf(
                     Locale.ROOT,
-                    "slots refunded by one failure: minimum %d, mean %.1f%n",
+                    "slots refunded by one failure: minimum %d, mean %.1f; not respent in all trials: %d%n",
                     slotCounts.getMin(),
-                    slotCounts.getAverage());
+                    slotCounts.getAverage(),
+                    unspentCount);
             System.out.println("failure to all slots respent: " + latencies);
         }
         return ExitStatus.SUCCESS;
