@@ -1,7 +1,6 @@
 package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
@@ -14,35 +13,23 @@ import com.google.protobuf.Message;
 import io.grpc.Context;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's outgoing calls, over the node's authenticated channels. An endpoint's host is a member id. */
 final class GrpcRpcClient implements RpcClient {
-    /** Carries this client's dependencies, because SOFAJRaft constructs it through a global factory. */
-    static final class Options extends NodeOptions {
-        private final Map<String, PeerClient> peers;
-        private final GateFilter gateFilter;
-
-        Options(Map<String, PeerClient> peers, GateFilter gateFilter) {
-            this.gateFilter = gateFilter;
-            this.peers = peers;
-        }
-    }
-
-    private volatile @Nullable Options options;
+    private volatile @Nullable RaftNodeOptions options;
 
     @Override
     public boolean init(RpcOptions options) {
-        this.options = (Options) options;
+        this.options = (RaftNodeOptions) options;
         return true;
     }
 
     @Override
     public void invokeAsync(
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
-        Options dependencies = Objects.requireNonNull(options);
+        RaftNodeOptions dependencies = Objects.requireNonNull(options);
         Message refusal = request instanceof RequestVoteRequest vote ? dependencies.gateFilter.findRefusal(vote) : null;
         if (refusal != null) {
             callback.executor().execute(() -> callback.complete(refusal, null));
@@ -53,9 +40,13 @@ final class GrpcRpcClient implements RpcClient {
         RaftRequest.Type type = envelope.getType();
         // Heartbeats have no data field. They must not wait behind entries.
         boolean ordered = request instanceof AppendEntriesRequest append && append.hasData();
+        // SOFAJRaft gives a heartbeat half an election timeout, which would fail every read on a slow but working
+        // cluster.
+        long callTimeoutMs = Math.max(timeoutMs, dependencies.getLeaderLeaseTimeoutMs());
         // In a request handler's context, gRPC would cancel this call when the handled call ends.
         Context.ROOT.run(() -> {
-            var call = ordered ? peer.sendOrdered(envelope, timeoutMs) : peer.sendUnordered(envelope, timeoutMs);
+            var call =
+                    ordered ? peer.sendOrdered(envelope, callTimeoutMs) : peer.sendUnordered(envelope, callTimeoutMs);
             var unused = call.whenCompleteAsync(
                     (response, error) -> runCallback(callback, type, response, error), callback.executor());
         });

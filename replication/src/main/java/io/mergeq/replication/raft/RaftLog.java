@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -64,13 +65,16 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
         RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);
         });
-        NodeOptions nodeOptions = new GrpcRpcClient.Options(peers, gateFilter);
+        ElectionTimeout electionTimeout = new ElectionTimeout(options.electionTimeout(), Utils::monotonicMs);
+        NodeOptions nodeOptions = new RaftNodeOptions(peers, gateFilter, electionTimeout);
         nodeOptions.setFsm(adapter);
         RaftSettings.configureNode(nodeOptions, options, cluster.members().keySet());
         recovery.prepareStorage(groupId, nodeOptions);
         SnapshotScrubber scrubber =
                 new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
+        SnapshotScheduler scheduler =
+                new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot, new Random());
         RaftLog<C> log = new RaftLog<>(node, gate);
         try {
             log.loadStorage(options, nodeOptions, adapter);
@@ -79,13 +83,14 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
             Utils.fsync(options.directory().toFile());
             transport.addPeerService(new RaftService(
                     cluster.nodeId(),
-                    new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber)),
+                    new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
                     new PeerStateReporter(node, incarnations, recovery)));
         } catch (IOException | RuntimeException e) {
             recovery.recordFailure();
             log.close();
             throw e;
         }
+        log.tasks.scheduleTask("election tick", electionTimeout.getTickInterval(), electionTimeout::recordTick);
         PeerPoller poller = new PeerPoller(transport, gate, incarnations, recovery);
         log.tasks.scheduleTask(
                 "restart gate", CHECK_INTERVAL, new GateTask(node, gate, poller, log.readBarrier, recovery));
@@ -95,7 +100,7 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
                         "this process has been replaced by a later one with the id " + cluster.nodeId()));
             }
         });
-        log.scheduleMaintenance(options, adapter, scrubber);
+        log.scheduleMaintenance(options, scheduler, scrubber);
         return log;
     }
 
@@ -178,14 +183,10 @@ public final class RaftLog<C> implements ReplicatedLog<C> {
                 cause);
     }
 
-    private void scheduleMaintenance(RaftLogOptions options, RaftStateMachine<C> adapter, SnapshotScrubber scrubber) {
+    private void scheduleMaintenance(RaftLogOptions options, SnapshotScheduler scheduler, SnapshotScrubber scrubber) {
         tasks.scheduleTask("scrub timer", SnapshotScrubber.INTERVAL, scrubber::requestVerification);
         tasks.scheduleTask("scrub", CHECK_INTERVAL, scrubber::runRequestedVerification);
-        tasks.scheduleTask("snapshot", CHECK_INTERVAL, () -> {
-            if (adapter.getEntriesSinceSnapshot() >= options.snapshotEntryCount()) {
-                node.snapshot(null);
-            }
-        });
+        tasks.scheduleTask("snapshot", CHECK_INTERVAL, scheduler);
         tasks.scheduleTask("vote timeout", options.electionTimeout(), node::abandonStalledElection);
     }
 

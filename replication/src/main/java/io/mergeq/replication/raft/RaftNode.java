@@ -7,8 +7,11 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.protobuf.Message;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
 import io.mergeq.replication.ReplicationStatus;
@@ -37,6 +40,17 @@ final class RaftNode extends NodeImpl {
         this.gate = gate;
         // init requires that a server has registered the endpoint.
         NodeManager.getInstance().addAddress(getServerId().getEndpoint());
+    }
+
+    /** A leader refuses every pre-vote. SOFAJRaft's would grant one if any follower within its lease has fallen silent. */
+    @Override
+    public Message handlePreVoteRequest(RequestVoteRequest request) {
+        return isLeader()
+                ? RequestVoteResponse.newBuilder()
+                        .setTerm(readLocked(this::getTerm))
+                        .setGranted(false)
+                        .build()
+                : super.handlePreVoteRequest(request);
     }
 
     boolean isLeaderInTerm(long term) {
@@ -122,7 +136,7 @@ final class RaftNode extends NodeImpl {
         return gate.hasPassed()
                 && (isLeader(false)
                         || (getLeaderId() != null
-                                && sinceContactMs < getOptions().getElectionTimeoutMs()));
+                                && sinceContactMs < ((RaftNodeOptions) getOptions()).getConfiguredElectionTimeoutMs()));
     }
 
     private long getTerm() {

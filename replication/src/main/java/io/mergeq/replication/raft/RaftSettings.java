@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
@@ -20,7 +21,7 @@ import org.rocksdb.WALRecoveryMode;
 /** Every SOFAJRaft and RocksDB setting that differs from the default. */
 final class RaftSettings {
     private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
-    private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofMinutes(30);
+    static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofMinutes(30);
     private static final long LOG_WRITE_BUFFER_BYTES = 16 << 20;
     private static final Map<String, String> SYSTEM_PROPERTIES = Map.of(
             // SOFAJRaft sizes its pools for hundreds of Raft groups per process.
@@ -104,8 +105,8 @@ final class RaftSettings {
             }
         });
         node.setElectionTimeoutMs(electionTimeoutMs);
-        node.setSnapshotIntervalSecs(
-                Math.max(1, Math.toIntExact(options.snapshotInterval().toSeconds())));
+        // See SnapshotScheduler.
+        node.setSnapshotIntervalSecs(0);
         node.setRpcInstallSnapshotTimeout(Math.toIntExact(SNAPSHOT_INSTALL_TIMEOUT.toMillis()));
         node.setTimerPoolSize(2);
         node.setRpcProcessorThreadPoolSize(6);
@@ -117,6 +118,8 @@ final class RaftSettings {
 
         RaftOptions raft = node.getRaftOptions();
         raft.setSync(true);
+        // The leader lease of RaftNodeOptions is too long for lease-based reads.
+        raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
         raft.setSyncMeta(true);
         raft.setEnableLogEntryChecksum(true);
         raft.setOpenStatistics(false);

@@ -24,18 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Passes a peer's request through the gate to the matching SOFAJRaft handler. */
-final class RequestDispatcher {
+record RequestDispatcher(RaftNode node, GateFilter gateFilter, SnapshotScrubber scrubber, SnapshotScheduler scheduler) {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
-
-    private final RaftNode node;
-    private final GateFilter gateFilter;
-    private final SnapshotScrubber scrubber;
-
-    RequestDispatcher(RaftNode node, GateFilter gateFilter, SnapshotScrubber scrubber) {
-        this.scrubber = scrubber;
-        this.node = node;
-        this.gateFilter = gateFilter;
-    }
 
     /** Calls {@code responder} at most once, possibly later and on another thread. */
     void dispatchRequest(RaftRequest envelope, Consumer<RaftResponse> responder) {
@@ -82,6 +72,7 @@ final class RequestDispatcher {
     }
 
     private Message readSnapshotFile(GetFileRequest request, RpcRequestClosure reply) {
+        scheduler.recordDownloadRequest();
         if (request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE)) {
             scrubber.requestVerification();
         }

@@ -96,6 +96,15 @@ class RaftLogTest extends ClusterFixture {
     }
 
     @Test
+    void servesReadsWhenARoundTripExceedsHalfTheElectionTimeout() throws IOException {
+        startCluster(3);
+
+        cluster.setOneWayDelayMs(160);
+
+        cluster.assertConsistent();
+    }
+
+    @Test
     void stateMachineExceptionStopsTheNode() throws IOException {
         TestNode node = startCluster(1);
         assertFails(node.proposeValue(ListStateMachine.FAILING_VALUE), Reason.OUTCOME_UNKNOWN);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 
@@ -19,6 +20,8 @@ final class TcpProxy implements AutoCloseable {
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final Supplier<Integer> targetPort;
     private boolean paused;
+    private volatile long delayMs;
+    private volatile int maxBytesPerMs = Integer.MAX_VALUE;
 
     /** {@code targetPort} supplies null while the target is down. */
     TcpProxy(Supplier<Integer> targetPort) throws IOException {
@@ -33,6 +36,14 @@ final class TcpProxy implements AutoCloseable {
     synchronized void setPaused(boolean paused) {
         this.paused = paused;
         notifyAll();
+    }
+
+    void setDelayMs(long delayMs) {
+        this.delayMs = delayMs;
+    }
+
+    void setMaxBytesPerMs(int maxBytesPerMs) {
+        this.maxBytesPerMs = maxBytesPerMs;
     }
 
     void resetConnections() {
@@ -75,6 +86,7 @@ final class TcpProxy implements AutoCloseable {
             destination.setTcpNoDelay(true);
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 waitWhilePaused();
+                TimeUnit.MILLISECONDS.sleep(delayMs + count / maxBytesPerMs);
                 destination.getOutputStream().write(buffer, 0, count);
             }
         } catch (IOException | InterruptedException expected) {

@@ -179,6 +179,15 @@ final class TestCluster implements AutoCloseable {
         proxies.get(List.of(sourceId, targetId)).setPaused(paused);
     }
 
+    /** Limits the bandwidth of the calls that {@code sourceId} makes, and of their responses. */
+    void limitBandwidth(String sourceId, int maxBytesPerMs) {
+        nodeIds.forEach(targetId -> proxies.get(List.of(sourceId, targetId)).setMaxBytesPerMs(maxBytesPerMs));
+    }
+
+    void setOneWayDelayMs(long delayMs) {
+        proxies.values().forEach(proxy -> proxy.setDelayMs(delayMs));
+    }
+
     void resetConnections() {
         proxies.values().forEach(TcpProxy::resetConnections);
     }

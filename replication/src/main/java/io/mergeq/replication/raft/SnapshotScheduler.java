@@ -1,0 +1,46 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.replication.RaftLogOptions;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when to save a snapshot. Each one truncates the log up to the previous one, so two snapshots during a peer's
+ * download would force that peer to download again, without end. They are therefore postponed while a peer downloads.
+ */
+final class SnapshotScheduler implements PeriodicTasks.Action {
+    private static final long DOWNLOAD_IDLE_TIMEOUT_MS = 5_000;
+
+    private final RaftNode node;
+    private final RaftLogOptions options;
+    private final LongSupplier entriesSinceSnapshot;
+    private volatile long downloadDeadlineMs = Long.MIN_VALUE;
+    private long dueAtMs;
+
+    SnapshotScheduler(
+            RaftNode node, RaftLogOptions options, LongSupplier entriesSinceSnapshot, RandomGenerator random) {
+        this.node = node;
+        this.options = options;
+        this.entriesSinceSnapshot = entriesSinceSnapshot;
+        // Nodes that start together then save their snapshots at different times.
+        long intervalMs = options.snapshotInterval().toMillis();
+        dueAtMs = Utils.monotonicMs() + random.nextLong(intervalMs / 2, intervalMs);
+    }
+
+    void recordDownloadRequest() {
+        downloadDeadlineMs = Utils.monotonicMs() + DOWNLOAD_IDLE_TIMEOUT_MS;
+    }
+
+    @Override
+    public void run() {
+        long nowMs = Utils.monotonicMs();
+        boolean due = nowMs >= dueAtMs || entriesSinceSnapshot.getAsLong() >= options.snapshotEntryCount();
+        boolean postponed =
+                nowMs < downloadDeadlineMs && nowMs - dueAtMs < RaftSettings.SNAPSHOT_INSTALL_TIMEOUT.toMillis();
+        if (due && !postponed) {
+            dueAtMs = nowMs + options.snapshotInterval().toMillis();
+            node.snapshot(null);
+        }
+    }
+}

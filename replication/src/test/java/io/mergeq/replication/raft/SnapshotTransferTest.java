@@ -1,0 +1,27 @@
+package io.mergeq.replication.raft;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTransferTest extends ClusterFixture {
+    @Test
+    void followerCatchesUpWhenItsDownloadOutlastsSeveralSnapshots() throws IOException {
+        TestNode leader = startCluster(3, 10);
+        String followerId = cluster.listOtherIds(leader.id()).get(0);
+        leader.proposeValue("x".repeat(4 << 20)).join();
+        cluster.stopNode(followerId);
+        cluster.eraseDisk(followerId);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+
+        cluster.limitBandwidth(followerId, 2_000);
+        TestNode follower = cluster.startNode(followerId);
+        TestCluster.waitUntil(() -> {
+            cluster.proposeValues(10, () -> {});
+            return follower.log().getStatus().ready();
+        });
+
+        cluster.assertConsistent();
+        cluster.commitUntilSnapshot();
+    }
+}
