@@ -29,6 +29,8 @@
     <archive.skip>false</archive.skip>
     <!-- One test JVM per 8 cores, and at least one. -->
     <test.forkCount>0.125C</test.forkCount>
+    <!-- Test JVMs end too soon to repay the CPU time of the optimizing compiler. See journal/first-use-audit.md. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</argLine>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
