@@ -24,7 +24,11 @@ FILES_PER_DIRECTORY = 50
 
 def run_command(*command: object, input_text: str = "") -> str:
     arguments = [str(argument) for argument in command]
-    return subprocess.run(arguments, input=input_text, text=True, stdout=subprocess.PIPE, check=True).stdout
+    # The nodes stop even if this process is killed.
+    environment = {**os.environ, "MERGEQ_OWNER_PID": str(os.getpid())}
+    return subprocess.run(
+        arguments, input=input_text, text=True, stdout=subprocess.PIPE, check=True, env=environment
+    ).stdout
 
 
 def wait_until(condition: Callable[[], bool], interval_s: float) -> None:
