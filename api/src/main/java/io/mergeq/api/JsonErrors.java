@@ -1,5 +1,6 @@
 package io.mergeq.api;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,5 +27,10 @@ public final class JsonErrors {
             case "List", "ArrayList" -> "an array";
             default -> "an object";
         };
+    }
+
+    /** Returns the message of a syntax error, without Jackson's note on how to include the source text. */
+    public static String describeSyntaxError(JsonProcessingException exception) {
+        return String.valueOf(exception.getOriginalMessage()).replaceAll("\\[Source: REDACTED [^;]*; ", "[");
     }
 }

@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,13 @@ final class HttpTransport {
             Thread.currentThread().interrupt();
             throw new IOException("the request was interrupted", e);
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof SSLHandshakeException failure
+                    && failure.getCause() instanceof CertificateException) {
+                throw new IOException(
+                        "its certificate is not valid for this URL and tls.trusted_certificate: "
+                                + failure.getMessage(),
+                        failure);
+            }
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
         }
     }

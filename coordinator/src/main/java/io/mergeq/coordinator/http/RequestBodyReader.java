@@ -67,7 +67,7 @@ final class RequestBodyReader {
             String position =
                     location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
             throw new ApiException(
-                    ErrorCode.INVALID_REQUEST, "invalid JSON" + position + ": " + e.getOriginalMessage());
+                    ErrorCode.INVALID_REQUEST, "invalid JSON" + position + ": " + JsonErrors.describeSyntaxError(e));
         } catch (IOException e) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + e.getMessage());
         }

@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
+import io.javalin.http.MethodNotAllowedResponse;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
@@ -41,6 +42,9 @@ final class Responses {
         if (error.code() == ErrorCode.UNAUTHENTICATED) {
             context.header("WWW-Authenticate", "Bearer");
         }
+        if (failure instanceof MethodNotAllowedResponse response) {
+            context.header("Allow", listAllowedMethods(response));
+        }
         writeJson(context.status(error.code().getHttpStatus()), error);
     }
 
@@ -74,11 +78,19 @@ final class Responses {
                 case OVERLOADED -> ErrorCode.OVERLOADED;
             };
             return new ApiException(code, String.valueOf(unavailable.getMessage()));
+        } else if (failure instanceof MethodNotAllowedResponse response) {
+            return new ApiException(
+                    ErrorCode.METHOD_NOT_ALLOWED,
+                    "no route matches " + route + "; the path allows " + listAllowedMethods(response));
         } else if (failure instanceof HttpResponseException response) {
             return new ApiException(
                     ProtocolErrorHandler.getErrorCode(response.getStatus()), "no route matches " + route);
         }
         LOG.error("Request {} failed", route, failure);
         return new ApiException(ErrorCode.INTERNAL, "internal error; see the coordinator's log");
+    }
+
+    private static String listAllowedMethods(MethodNotAllowedResponse response) {
+        return String.join(", ", response.getDetails().values());
     }
 }

@@ -4,23 +4,28 @@ import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static io.mergeq.coordinator.http.ServerFixture.createRequest;
 import static io.mergeq.coordinator.http.ServerFixture.parseError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.Token;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -67,6 +72,8 @@ class HttpServerTest {
     void usesErrorBodyForRoutingFailures() throws IOException {
         assertThat(parseError(server.sendGet("/v2/queue")).code()).isEqualTo(ErrorCode.NOT_FOUND);
         assertThat(parseError(server.sendPost("/v1/queue", "{}")).code()).isEqualTo(ErrorCode.METHOD_NOT_ALLOWED);
+        assertThat(server.sendGet("/v1/changes/a/cancel").headers().allValues("Allow"))
+                .containsExactly("POST");
         assertThat(parseError(server.sendGet("/v1/changes/%00")).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
     }
 
@@ -115,6 +122,12 @@ class HttpServerTest {
         assertThat(secureCluster.createClientConfig().urls().get(0)).hasScheme("https");
         try (ServerFixture secureServer = new ServerFixture(secureCluster)) {
             assertThat(secureServer.client.getQueueSummary().budget()).isEqualTo(7);
+            URI url = secureCluster.createClientConfig().urls().get(0);
+            QueueClient withoutTrust =
+                    new QueueClient(new ClientConfig(List.of(url), Token.generate(), Optional.empty()));
+            await().atMost(Duration.ofSeconds(60))
+                    .untilAsserted(() -> assertThatThrownBy(() -> withoutTrust.getNodeStatus(url))
+                            .hasMessageContaining("tls.trusted_certificate"));
         }
     }
 

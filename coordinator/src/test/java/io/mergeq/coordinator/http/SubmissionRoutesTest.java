@@ -111,7 +111,7 @@ class SubmissionRoutesTest {
                 List.of("", "null", "[]", "{", "{} {}", "{'id':'a','id':'b'}", "{'id':" + "[".repeat(10_000))) {
             ApiError error = parseError(server.sendPost("/v1/changes", body));
             assertThat(error.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
-            assertThat(error.message()).contains("JSON");
+            assertThat(error.message()).contains("JSON").doesNotContain("REDACTED");
         }
     }
 

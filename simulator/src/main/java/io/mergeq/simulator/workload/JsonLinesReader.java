@@ -76,7 +76,7 @@ public final class JsonLinesReader {
 
     private static String describeError(JsonProcessingException exception) {
         if (!(exception instanceof JsonMappingException mapping)) {
-            return "invalid JSON: " + exception.getOriginalMessage();
+            return "invalid JSON: " + JsonErrors.describeSyntaxError(exception);
         }
         String field = JsonErrors.formatPath(mapping);
         if (exception.getCause() instanceof IllegalArgumentException cause) {
@@ -86,6 +86,6 @@ public final class JsonLinesReader {
                     ? "each line must hold only one JSON object"
                     : field + " must be " + JsonErrors.describeType(mismatch.getTargetType());
         }
-        return "invalid JSON in " + field + ": " + exception.getOriginalMessage();
+        return "invalid JSON in " + field + ": " + JsonErrors.describeSyntaxError(exception);
     }
 }
