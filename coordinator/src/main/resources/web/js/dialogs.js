@@ -6,6 +6,8 @@ import { createElement } from "./dom.js";
 
 const ANSI_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
 
+export const closeDialog = () => document.querySelector("dialog")?.close();
+
 function showDialog(title, content, submitButton, onsubmit) {
   const buttons = createGroup(
     "toolbar",

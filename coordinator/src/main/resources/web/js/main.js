@@ -1,6 +1,7 @@
 // Routing, sign-in and polling. A view is { title, element, fetchData(), renderData(data) }.
 
 import { getJson, getToken, removeToken, storeToken } from "./api.js";
+import { closeDialog } from "./dialogs.js";
 import { createChangeView } from "./views/change.js";
 import { createClusterView } from "./views/cluster.js";
 import { createQueueView } from "./views/queue.js";
@@ -29,6 +30,7 @@ function createView() {
 }
 
 function showView() {
+  closeDialog();
   view = createView();
   document.title = `${view.title} · mergeq`;
   document.querySelector("#user").textContent = user.name;
@@ -40,6 +42,7 @@ function showView() {
 }
 
 function signOut(errorMessage) {
+  closeDialog();
   refreshId++;
   clearTimeout(pollTimer);
   removeToken();

@@ -1,6 +1,7 @@
 package io.mergeq.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.mergeq.cli.testing.CommandProcess;
@@ -37,6 +38,8 @@ final class Browser implements AutoCloseable {
                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                         "--window-size=1400,1000",
                         "--user-data-dir=" + profileDirectory);
+        // A test cluster has its own certificate authority.
+        options.setAcceptInsecureCerts(true);
         if (new UnixSystem().getUid() == 0) {
             // Chromium does not start as root with its sandbox.
             options.addArguments("--no-sandbox");
@@ -48,9 +51,11 @@ final class Browser implements AutoCloseable {
                 options);
     }
 
-    static boolean isInstalled() {
-        return findProgram("chromium").isPresent()
+    /** Skips the test if the browser is missing, except in CI. */
+    static void assumeInstalled() {
+        boolean isInstalled = findProgram("chromium").isPresent()
                 && findProgram("chromedriver").isPresent();
+        assumeTrue(isInstalled || "true".equals(System.getenv("CI")), "chromium and chromedriver are not on PATH");
     }
 
     /** Waits until the first element that matches {@code selector} shows every one of {@code expectedTexts}. */

@@ -1,7 +1,6 @@
 package io.mergeq.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.SubmitRequest;
@@ -36,9 +35,7 @@ class WebPageIT {
 
     @BeforeAll
     static void startClusterAndBrowser(@TempDir Path directory) {
-        assumeTrue(
-                Browser.isInstalled() || "true".equals(System.getenv("CI")),
-                "chromium and chromedriver are not on PATH");
+        Browser.assumeInstalled();
         browser = new Browser(directory.resolve("profile"));
         cluster = ProcessCluster.start(directory.resolve("cluster"), "--coordinators", 1, "--workers", 1);
         client = cluster.createClient();

@@ -1,0 +1,112 @@
+package io.mergeq.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.cluster.ClusterDirectory;
+import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+
+/** Drives the page as a submitter, on a cluster with TLS and a repository. */
+class GitWebPageIT {
+    @AutoClose
+    private static ProcessCluster cluster;
+
+    @AutoClose
+    private static Browser browser;
+
+    private static TestRemote remote;
+    private static Path submitterConfig;
+
+    @BeforeAll
+    static void startClusterAndBrowser(@TempDir Path directory) throws IOException {
+        Browser.assumeInstalled();
+        browser = new Browser(directory.resolve("profile"));
+        remote = new TestRemote(directory);
+        Path root = directory.resolve("cluster");
+        BuildConfig build = new BuildConfig(remote.getUrl(), "! cat defect", CommandProcess.TIMEOUT);
+        new ClusterDirectory(root)
+                .writeLocalCluster(
+                        ClusterDefinition.createOnFreePorts(1, 4)
+                                .withRepository(RepositoryConfig.of(remote.getUrl()), build)
+                                .withTls(root),
+                        1);
+        cluster = ProcessCluster.start(root);
+        cluster.runCommand("cluster", "add-user", "mei", "--data-dir", root).assertSuccess();
+        submitterConfig = root.resolve("users/mei/client.yaml");
+    }
+
+    @Test
+    void showsBranchAndBuildLogOfAFailedChange() throws IOException {
+        String commit = remote.createBranch("defective", Map.of("defect", "\033[31m<b>错误</b>\033[0m\n"))
+                .commit();
+        cluster.runCommand("submit", "--ref=defective", "--id=defective", "--wait")
+                .assertExitStatus(ExitStatus.NEGATIVE_RESULT);
+
+        openChange("defective");
+        browser.waitForText("dl", "defective at " + commit.substring(0, 12), "Deciding build");
+        browser.driver
+                .findElement(By.cssSelector("tr:has(.badge.failed) button"))
+                .click();
+
+        browser.waitForText("dialog pre", "\n<b>错误</b>\n", "mergeq: failed");
+
+        browser.driver.executeScript("location.hash = '#/'");
+        browser.waitForCount("dialog", 0);
+    }
+
+    @Test
+    void letsASubmitterCancelOnlyOwnChangesAndOffersNoControls() throws IOException {
+        QueueClient administrator = cluster.createClient();
+        administrator.getControls().pauseLanding("release");
+        remote.createBranch("other", Map.of("other", "1"));
+        remote.createBranch("own", Map.of("own", "1"));
+        administrator.submitBranch(new BranchSubmitRequest("other", "other"));
+        cluster.runCommand("submit", "--ref=own", "--id=own", "--config", submitterConfig)
+                .assertSuccess();
+
+        openChange("own");
+        assertThat(browser.driver.getPageSource()).contains("Cancel change").doesNotContain("Mark urgent");
+        browser.applyAction("Cancel change", null);
+        assertThat(administrator.getChange("own").state()).isEqualTo(ChangeState.CANCELLED);
+
+        openChange("other");
+        browser.clickElement("Cancel change");
+        browser.driver.findElement(By.cssSelector("dialog .primary")).click();
+        browser.waitForText("dialog .error", "administrator");
+        browser.clickElement("Close");
+        administrator.getControls().resumeLanding();
+        browser.waitForText(".banner", "Landed");
+        String tip = remote.resolveRevision(TestRemote.MAINLINE);
+        browser.waitForText("dl", "Commit\n" + tip);
+
+        browser.clickElement("Cluster");
+        browser.waitForText("main", "leader", tip.substring(0, 12), "worker-1", "Only administrators");
+        browser.waitForCount("main button", 0);
+    }
+
+    private static void openChange(String id) {
+        String url = cluster.runCommand("web", id, "--config", submitterConfig)
+                .assertSuccess()
+                .standardOutput()
+                .strip();
+        assertThat(url).startsWith("https://");
+        browser.driver.get(url);
+        browser.waitForText("dl", "Change\n" + id);
+    }
+}
