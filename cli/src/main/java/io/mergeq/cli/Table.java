@@ -36,7 +36,7 @@ public final class Table {
         return this;
     }
 
-    public void print(PrintWriter writer) {
+    public void printRows(PrintWriter writer) {
         for (List<String> row : rows) {
             StringBuilder line = new StringBuilder();
             for (int column = 0; column < row.size(); column++) {

@@ -21,7 +21,7 @@ class OutputTest {
     void alignsTableAndReplacesControlCharacters() {
         StringWriter output = new StringWriter();
 
-        new Table("ID", "TITLE").addRow("c100", "a\n\033b").addRow(null, 7).print(new PrintWriter(output));
+        new Table("ID", "TITLE").addRow("c100", "a\n\033b").addRow(null, 7).printRows(new PrintWriter(output));
 
         assertThat(output.toString().lines()).containsExactly("ID    TITLE", "c100  a  b", "-     7");
     }
@@ -30,7 +30,7 @@ class OutputTest {
     void alignsTableWithWideCharacters() {
         StringWriter output = new StringWriter();
 
-        new Table("AUTHOR", "TITLE").addRow("李梅", "a").print(new PrintWriter(output));
+        new Table("AUTHOR", "TITLE").addRow("李梅", "a").printRows(new PrintWriter(output));
 
         assertThat(output.toString().lines()).containsExactly("AUTHOR  TITLE", "李梅    a");
     }

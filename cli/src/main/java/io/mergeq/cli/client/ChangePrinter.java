@@ -39,7 +39,7 @@ final class ChangePrinter {
 
     void printChange(ChangeDetail change) {
         output.printResponse(change, writer -> {
-            createChangeTable(change).print(writer);
+            createChangeTable(change).printRows(writer);
             printBuilds(change, writer);
         });
     }
@@ -71,7 +71,7 @@ final class ChangePrinter {
     void printBuilds(ChangeDetail change, PrintWriter writer) {
         if (!change.builds().isEmpty()) {
             writer.println();
-            createBuildTable(change).print(writer);
+            createBuildTable(change).printRows(writer);
         }
     }
 
@@ -94,7 +94,7 @@ final class ChangePrinter {
                         change.author(),
                         change.title());
             }
-            table.print(writer);
+            table.printRows(writer);
             if (page.nextCursor() != null) {
                 writer.println("More changes may follow: continue 'mergeq list' with --cursor " + page.nextCursor());
             }

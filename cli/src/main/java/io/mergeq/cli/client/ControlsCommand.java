@@ -47,7 +47,7 @@ public final class ControlsCommand implements Callable<Integer> {
             EventText text = EventText.fromJson(entry.toJson().without("actor"));
             table.addRow(text.time(), entry.toJson().path("actor").textValue(), text.type(), text.details());
         }
-        table.print(writer);
+        table.printRows(writer);
         if (page.nextCursor() != null) {
             writer.println("More uses may follow: continue 'mergeq controls' with --cursor " + page.nextCursor());
         }

@@ -37,7 +37,7 @@ public final class ExplainCommand implements Callable<Integer> {
         output.printResponse(explanation, writer -> {
             Table fields = printer.createChangeTable(explanation.change());
             addRows(fields, explanation);
-            fields.print(writer);
+            fields.printRows(writer);
             printBlockingChain(explanation, writer);
             printer.printBuilds(explanation.change(), writer);
         });
@@ -91,6 +91,6 @@ public final class ExplainCommand implements Callable<Integer> {
                     change.title());
         }
         writer.println();
-        table.print(writer);
+        table.printRows(writer);
     }
 }

@@ -17,7 +17,7 @@ record QueuePrinter(OutputOptions output, Clock clock) {
     private static final int SHORT_COMMIT_LENGTH = 12;
 
     void printQueue(QueueSummary queue) {
-        output.printResponse(queue, writer -> createTable(queue).print(writer));
+        output.printResponse(queue, writer -> createTable(queue).printRows(writer));
     }
 
     private Table createTable(QueueSummary queue) {

@@ -61,7 +61,7 @@ public final class StatisticsCommand implements Callable<Integer> {
         writer.println("The pending changes and the latest " + statistics.outcomeCount() + " final ones:");
         for (Table table : List.of(latencies, budget, contended, flaky)) {
             writer.println();
-            table.print(writer);
+            table.printRows(writer);
         }
     }
 

@@ -24,7 +24,7 @@ public final class WorkersCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         ClusterStatus cluster = clientOptions.createClient().getClusterStatus();
-        output.printResponse(cluster, createTable(cluster)::print);
+        output.printResponse(cluster, createTable(cluster)::printRows);
         return ExitStatus.SUCCESS;
     }
 

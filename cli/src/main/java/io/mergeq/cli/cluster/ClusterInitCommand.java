@@ -84,7 +84,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     private static void printInstructions(Result result, PrintWriter writer) {
         Table table = new Table("COPY", "TO", "AND RUN IN THE COPY");
         result.nodes().forEach(node -> table.addRow(node.directory(), node.host(), node.command()));
-        table.print(writer);
+        table.printRows(writer);
         writer.printf("%nThe administrator's client configuration is %s%n", result.clientConfig());
     }
 }

@@ -17,6 +17,6 @@ public record ClusterReport(List<NodeReport> nodes) {
         for (NodeReport node : nodes) {
             table.addRow(node.name(), node.state() + (node.leader() ? ", leader" : ""), node.pid(), node.url());
         }
-        output.printResult(this, table::print);
+        output.printResult(this, table::printRows);
     }
 }

@@ -58,7 +58,7 @@ public final class ReplayPrinter {
                         formatText(
                                 "p50 %.1f, p99 %.1f, maximum %.1f ms; at most %.0f ms behind schedule",
                                 latency.p50Ms(), latency.p99Ms(), latency.maxMs(), latency.maxLagMs()))
-                .print(writer);
+                .printRows(writer);
     }
 
     private static void printText(ReplayResult result, PrintWriter writer) {
@@ -67,7 +67,7 @@ public final class ReplayPrinter {
             writer.println();
             Table promises = new Table("CHECK", "HOLDS OVER " + result.check().eventCount() + " EVENTS");
             result.check().promises().forEach(promise -> promises.addRow(promise.id(), promise.description()));
-            promises.print(writer);
+            promises.printRows(writer);
         }
     }
 

@@ -45,7 +45,7 @@ final class ResultTable {
                             labels, METRIC_COLUMNS.stream().map(column -> column.formatCell(result.medians())))
                     .toArray());
         }
-        table.print(writer);
+        table.printRows(writer);
         writer.println();
         writer.println(
                 "P50, P95 and P99 are submit-to-land latencies in minutes. Each value is the median over the seeds.");

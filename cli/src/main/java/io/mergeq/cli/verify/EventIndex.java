@@ -3,6 +3,7 @@ package io.mergeq.cli.verify;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.SessionId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,8 +11,10 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators' event log, indexed by change and by build. A cursor is the number of an event, counted from 1. */
@@ -64,6 +67,7 @@ public final class EventIndex {
     private final Map<String, ChangeEvents> changes = new LinkedHashMap<>();
     private final Map<String, BuildEvents> builds = new LinkedHashMap<>();
     private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
+    private final NavigableSet<Long> restoreTimesMs = new TreeSet<>();
     private long lastCursor;
     private int budget;
 
@@ -80,6 +84,9 @@ public final class EventIndex {
             budget = initialized.budget();
         } else if (event instanceof LogEvent.BudgetChanged changed) {
             budget = changed.budget();
+        } else if (event instanceof LogEvent.SessionOpened opened
+                && SessionId.PREVIOUS_EPOCH.value().equals(opened.session())) {
+            restoreTimesMs.add(getTimeMs(entry));
         } else if (event instanceof LogEvent.ChangeAccepted accepted) {
             changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
             getCursors(ChangeState.PENDING).add(lastCursor);
@@ -117,6 +124,14 @@ public final class EventIndex {
 
     public Collection<BuildEvents> getBuilds() {
         return builds.values();
+    }
+
+    /** Returns whether the restore of a backup discarded the funding or the report of {@code run}. */
+    boolean isDiscardedByRestore(BuildRun run) {
+        BuildEvents build = builds.get(run.build());
+        return build == null
+                ? restoreTimesMs.higher(run.startMs()) != null
+                : ("cancelled".equals(build.result) && restoreTimesMs.contains(build.releasedAtMs));
     }
 
     List<LogEntry> listLandings() {

@@ -40,7 +40,15 @@ public record RunRecords(
             checker.checkEntry(entry);
             log.addEntry(entry);
         });
+        List<BuildRun> runs = activity.runs().stream()
+                .filter(run -> !log.isDiscardedByRestore(run))
+                .toList();
         return new RunRecords(
-                log, hasEnded ? checker.finishCheck() : checker.getReport(), hasEnded, operations, activity, faults);
+                log,
+                hasEnded ? checker.finishCheck() : checker.getReport(),
+                hasEnded,
+                operations,
+                new WorkerActivity(runs, activity.recordedWorkers()),
+                faults);
     }
 }

@@ -57,7 +57,7 @@ public record Verification(long eventCount, List<CheckResult> checks) {
     public void printTable(PrintWriter writer) {
         Table table = new Table("CHECK", "RECORDS", "RESULT", "DETAIL");
         checks.forEach(check -> table.addRow(check.promise(), check.source(), check.status(), check.detail()));
-        table.print(writer);
+        table.printRows(writer);
     }
 
     /** Throws a {@link CommandException} with a negative result if a check has {@code status}. */

@@ -67,7 +67,7 @@ final class RecordScript {
     }
 
     private static JsonNode parseValue(String text) throws IOException {
-        return ApiJson.MAPPER.readTree(text.replaceAll("\\b(?!true)[A-Za-z]\\w*", "\"$0\""));
+        return ApiJson.MAPPER.readTree(text.replaceAll("\\b(?!true)[A-Za-z][\\w-]*", "\"$0\""));
     }
 
     private static void appendLine(Path file, Map<String, Object> fields) throws IOException {

@@ -185,6 +185,17 @@ class VerifyCommandTest {
         runVerify("--strict", directory.resolve("w1").toString()).assertSuccess();
     }
 
+    @ParameterizedTest
+    @CsvSource({"65, holds", "75, violated"})
+    void requiresFundingOnlyForBuildsThatStartAfterARestore(int startS, String expectedStatus) throws IOException {
+        RecordScript.writeRecords(
+                VALID_RUN + "70 log session_opened session=previous-epoch\n" + startS
+                        + " w2 build_started build=b9 tree=[E]",
+                directory);
+
+        assertThat(listChecks(runVerify(), expectedStatus)).contains("P6 workers");
+    }
+
     private CommandResult runVerify(String... flags) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("verify", "--json", directory.toString()), Stream.of(flags))
