@@ -41,7 +41,7 @@ public final class Git {
     private final boolean readsUserConfig;
     private final ResultCheck resultCheck;
 
-    /** Sees the result of each command before its caller does. */
+    /** Receives the result of each command before it is returned. */
     interface ResultCheck {
         void checkResult(GitResult result) throws GitException;
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * A bare repository that caches objects of the remote. It holds nothing that cannot be fetched again. A command that
- * meets damage throws, and the next fetch first repairs the mirror, so callers only need to retry. Thread-safe.
+ * reads a damaged file throws, and the next fetch first repairs the mirror, so callers only need to retry. Thread-safe.
  */
 public final class Mirror {
     /** The name of the remote in the commands of {@link #getRemoteGit}. */

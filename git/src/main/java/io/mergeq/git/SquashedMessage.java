@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The author and message of a change's squashed commit.
@@ -19,6 +20,14 @@ public record SquashedMessage(String author, String text) {
     private static final Pattern TRAILER_LINE = Pattern.compile("[\\w-]+: .*");
 
     private record SourceCommit(String identity, String date, String message) {}
+
+    /** Returns the id in the last line of {@code message}, or null if it is not the message of a landed change. */
+    public static @Nullable ChangeId findChangeId(String message) {
+        String lastLine = message.lines().reduce("", (first, second) -> second);
+        return lastLine.startsWith(CHANGE_ID_PREFIX)
+                ? new ChangeId(lastLine.substring(CHANGE_ID_PREFIX.length()))
+                : null;
+    }
 
     static SquashedMessage readMessage(Git git, ChangeId id, GitChange change) throws GitException {
         List<String> range = new ArrayList<>(List.of("--no-merges", change.commit(), "--not"));

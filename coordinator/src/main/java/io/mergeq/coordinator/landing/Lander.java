@@ -6,11 +6,6 @@ import io.mergeq.core.FailureReason;
 import io.mergeq.core.LandingIntent;
 import io.mergeq.core.MainlineBreakage;
 import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.MainlineUpdate;
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
-import io.mergeq.core.UndecidedChanges;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
@@ -18,7 +13,6 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
 import io.mergeq.git.landing.MainlineInspector;
-import io.mergeq.git.landing.RemoteIdentity;
 import io.mergeq.git.landing.RemoteRefs;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +20,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,12 +42,11 @@ public final class Lander {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     static final Duration RECHECK_INTERVAL = Duration.ofMinutes(10);
 
-    private static final int MAX_COMMANDS_PER_INSPECTION = 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(Lander.class);
 
     private final LandingQueue queue;
     private final Mirror mirror;
-    private final MainlineInspector inspector;
+    private final MainlineRecorder recorder;
     private final IntentPusher pusher;
     private final InstantSource clock;
     private final PrefixBisection bisection = new PrefixBisection();
@@ -62,12 +54,11 @@ public final class Lander {
     private Instant polledAt = Instant.EPOCH;
     private Instant recheckAt = Instant.MAX;
     private @Nullable MainlineBreakage knownBreakage;
-    private @Nullable String inspectedCommit;
 
     public Lander(LandingQueue queue, Mirror mirror, MainlineInspector inspector, InstantSource clock) {
         this.queue = queue;
         this.mirror = mirror;
-        this.inspector = inspector;
+        this.recorder = new MainlineRecorder(queue, mirror, inspector);
         this.pusher = new IntentPusher(mirror);
         this.clock = clock;
     }
@@ -93,8 +84,8 @@ public final class Lander {
             return StepResult.WAIT_FOR_EVENT;
         }
         String tip = mirror.fetchMainline();
-        if (!tip.equals(state.commit()) || !(state.rewriteConflicts().isEmpty() || tip.equals(inspectedCommit))) {
-            updateMainline(state, tip);
+        if (!recorder.isRecorded(state, tip)) {
+            recorder.recordTip(state, tip);
         } else if (state.changes().isEmpty()) {
             polledAt = now;
             reportRemoteError(state, null);
@@ -103,37 +94,6 @@ public final class Lander {
             beginLanding(tip, bisection.selectPrefix(state.changes()));
         }
         return StepResult.CONTINUE;
-    }
-
-    private void updateMainline(LandingState state, String tip) throws GitException {
-        String oldCommit = state.commit();
-        if (oldCommit == null) {
-            commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
-            return;
-        }
-        UndecidedChanges initialChanges = queue.readState(Lander::readUndecidedChanges);
-        MainlineInspector.Inspection inspection = inspector.inspectUpdate(oldCommit, tip, initialChanges.submissions());
-        if (initialChanges.nextSequence() > 0) {
-            RemoteIdentity.requireSameRepository(mirror, oldCommit, tip);
-        }
-        for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
-            UndecidedChanges changes = queue.readState(Lander::readUndecidedChanges);
-            if (!oldCommit.equals(changes.mainlineCommit())
-                    || commitUpdate(
-                            inspection.createUpdate(changes.submissions(), state.rewriteConflicts()),
-                            changes.nextSequence())) {
-                return;
-            }
-        }
-    }
-
-    private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {
-        boolean accepted = queue.executeCommand(new MainlineCommand.UpdateMainline(update, expectedSequence));
-        if (accepted) {
-            LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", update.commit());
-            inspectedCommit = update.commit();
-        }
-        return accepted;
     }
 
     private void beginLanding(String tip, List<BuildRequest.TreeChange> changes) throws GitException {
@@ -204,17 +164,5 @@ public final class Lander {
             LOGGER.warn("Remote: {}", message == null ? "available again" : message);
             queue.executeCommand(new MainlineCommand.SetRemoteError(message));
         }
-    }
-
-    private static UndecidedChanges readUndecidedChanges(
-            QueueView queue, Function<ChangeId, Submission> submissionsById) {
-        return new UndecidedChanges(
-                queue.getPendingAndHeldChanges().stream()
-                        .map(PendingChange::getId)
-                        .map(submissionsById)
-                        .toList(),
-                queue.getNextSequence(),
-                queue.getMainline().getCommit(),
-                queue.getTimeMs());
     }
 }

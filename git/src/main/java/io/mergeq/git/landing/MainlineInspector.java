@@ -1,5 +1,6 @@
 package io.mergeq.git.landing;
 
+import io.mergeq.config.Limits;
 import io.mergeq.core.BuildRequest;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeSpec;
@@ -12,6 +13,7 @@ import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
@@ -41,6 +43,16 @@ public final class MainlineInspector {
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */
     public Inspection inspectUpdate(String oldCommit, String commit, List<Submission> submissions) throws GitException {
         return new Inspection(oldCommit, commit, submissions);
+    }
+
+    /**
+     * Returns the impact of moving the mainline by {@code diff}. It shares a target with each element of {@code
+     * undecidedChanges} whose builds it affects.
+     */
+    public static TargetImpact computeMainlineImpact(DiffAnalysis diff, List<Submission> undecidedChanges) {
+        return diff.computeImpact(
+                AcceptedBranch.indexImpacts(AcceptedBranch.fromSubmissions(undecidedChanges)),
+                Limits.DEFAULT.maxTargetsPerChange());
     }
 
     /** Caches the git work for one move, so that its update is cheap to create again after a change is accepted. */
@@ -83,7 +95,7 @@ public final class MainlineInspector {
                     unmergeableChanges.add(change.id());
                 }
             }
-            TargetImpact impact = diff == null ? null : TargetAnalyzer.computeMainlineImpact(diff, submissions);
+            TargetImpact impact = diff == null ? null : computeMainlineImpact(diff, submissions);
             return new MainlineUpdate(
                     oldCommit,
                     commit,
@@ -98,8 +110,8 @@ public final class MainlineInspector {
     /** Returns the commits in {@code range} that name one of {@code changes} in their trailer and hold its diff. */
     private List<LandingIntent.Member> findLandedChanges(String range, List<BuildRequest.TreeChange> changes)
             throws GitException {
-        Map<String, BuildRequest.TreeChange> changesByTrailer = new HashMap<>();
-        changes.forEach(change -> changesByTrailer.put(SquashedMessage.CHANGE_ID_PREFIX + change.id(), change));
+        Map<ChangeId, BuildRequest.TreeChange> changesById = new HashMap<>();
+        changes.forEach(change -> changesById.put(change.id(), change));
         List<String> fields = mirror.getGit()
                 .runCommand(
                         "log",
@@ -112,10 +124,9 @@ public final class MainlineInspector {
                 .splitFields();
         List<LandingIntent.Member> landedChanges = new ArrayList<>();
         for (int index = 0; index < fields.size(); index += 2) {
-            String lastLine = fields.get(index + 1).lines().reduce("", (first, second) -> second);
-            BuildRequest.TreeChange change = changesByTrailer.get(lastLine);
+            BuildRequest.TreeChange change = changesById.get(SquashedMessage.findChangeId(fields.get(index + 1)));
             if (change != null && findFailure(fields.get(index), change) == FailureReason.EMPTY_DIFF) {
-                changesByTrailer.remove(lastLine);
+                changesById.remove(change.id());
                 landedChanges.add(new LandingIntent.Member(change.id(), fields.get(index)));
             }
         }

@@ -1,7 +1,6 @@
 package io.mergeq.git.landing;
 
 import io.mergeq.git.GitException;
-import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.util.List;
 
@@ -11,8 +10,12 @@ public final class RemoteIdentity {
 
     /** Throws unless {@code tip} shares history with {@code recordedCommit} in the mirror, or the remote has the fence. */
     public static void requireSameRepository(Mirror mirror, String recordedCommit, String tip) throws GitException {
-        GitResult mergeBase = mirror.getGit().runUnchecked("", List.of("merge-base", recordedCommit, tip));
-        if (mergeBase.exitStatus() != 0 && RemoteRefs.readRefs(mirror).fence().isEmpty()) {
+        boolean sharesHistory = mirror.containsCommits(List.of(recordedCommit))
+                && mirror.getGit()
+                                .runUnchecked("", List.of("merge-base", recordedCommit, tip))
+                                .exitStatus()
+                        == 0;
+        if (!sharesHistory && RemoteRefs.readRefs(mirror).fence().isEmpty()) {
             throw new GitException(
                     "repository.url names another repository: it shares no history with the recorded mainline "
                             + recordedCommit + " and has no " + RemoteRefs.FENCE_REF

@@ -79,11 +79,7 @@ final class BranchReader {
     }
 
     private static MainlineCommit parseMainlineCommit(String text) {
-        List<String> lines = text.lines().toList();
-        String trailer = lines.get(lines.size() - 1);
-        String prefix = SquashedMessage.CHANGE_ID_PREFIX;
-        return new MainlineCommit(
-                lines.get(0), trailer.startsWith(prefix) ? new ChangeId(trailer.substring(prefix.length())) : null);
+        return new MainlineCommit(text.substring(0, text.indexOf('\n')), SquashedMessage.findChangeId(text));
     }
 
     private List<FetchedBranch.Commit> readCommits(String range, int maxCount) throws GitException {

@@ -137,7 +137,7 @@ public final class BranchSubmitter {
         mirror.fetchCommits(stack.ancestors().stream()
                 .map(ancestor -> ancestor.change().commit())
                 .toList());
-        // The queue's time stands still while it is idle.
+        // The queue's time does not advance while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
         AnalyzedBranch analyzed =
                 analyzer.analyzeBranch(request.id(), branch, stack, landed.getFetchedIds(), expiresAtMs);

@@ -37,7 +37,7 @@ final class LandedChanges {
 
     private static Set<ChangeId> readChangeIds(
             BranchReader reader, FetchedBranch branch, String excludedCommit, String tip) throws GitException {
-        // A squashed commit has the author time of its change's first commit, which spares most history lookups.
+        // A squashed commit has the author time of its change's first commit, which avoids most history lookups.
         Set<String> authorTimes =
                 branch.commits().stream().map(FetchedBranch.Commit::authorTime).collect(Collectors.toSet());
         return reader.readMainlineCommits(excludedCommit, tip).stream()
@@ -68,7 +68,7 @@ final class LandedChanges {
     }
 
     /**
-     * Reads the landings up to {@code mainline} from their intents, which spares a second fetch. Returns false unless
+     * Reads the landings up to {@code mainline} from their intents, which avoids a second fetch. Returns false unless
      * {@code mainline} is known to differ from the fetched one by landings alone.
      */
     boolean advanceMainline(String mainline) {

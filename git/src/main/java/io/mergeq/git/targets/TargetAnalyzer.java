@@ -1,15 +1,11 @@
 package io.mergeq.git.targets;
 
 import io.mergeq.config.ConfigException;
-import io.mergeq.config.Limits;
 import io.mergeq.config.RepositoryConfig;
-import io.mergeq.core.Submission;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
-import io.mergeq.git.submission.AcceptedBranch;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,17 +47,5 @@ public final class TargetAnalyzer {
             return new DiffAnalysis(
                     diff, TargetGraph.EMPTY, TargetGraph.EMPTY, source.getName(), String.valueOf(e.getMessage()));
         }
-    }
-
-    /**
-     * Returns the impact of moving the mainline by {@code diff}. It shares a target with each
-     * element of {@code undecidedChanges} whose builds it affects.
-     */
-    public static TargetImpact computeMainlineImpact(DiffAnalysis diff, List<Submission> undecidedChanges) {
-        return diff.computeImpact(
-                AcceptedBranch.indexImpacts(undecidedChanges.stream()
-                        .map(AcceptedBranch::fromSubmission)
-                        .toList()),
-                Limits.DEFAULT.maxTargetsPerChange());
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.git.targets;
 
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,17 +20,20 @@ record TreeDiff(List<String> paths, Map<String, String> oldPathsByNewPath, int l
     static final TreeDiff EMPTY = new TreeDiff(List.of(), Map.of(), 0);
 
     static TreeDiff readDiff(Git git, String oldCommit, String newCommit) throws GitException {
-        Iterator<String> fields = git.runCommand(
-                        "diff-tree",
-                        "-r",
-                        "-z",
-                        "--numstat",
-                        "--find-renames",
-                        "--ignore-submodules=none",
-                        oldCommit,
-                        newCommit)
-                .splitFields()
-                .iterator();
+        GitResult diff = git.runCommand(
+                "diff-tree",
+                "-r",
+                "-z",
+                "--numstat",
+                "--find-renames",
+                "--ignore-submodules=none",
+                oldCommit,
+                newCommit);
+        // A merge has a higher limit, so it would apply other changes' edits through renames that are unknown here.
+        if (diff.errorOutput().contains("rename detection was skipped")) {
+            throw new GitException("it adds and deletes too many files to detect renames");
+        }
+        Iterator<String> fields = diff.splitFields().iterator();
         List<String> paths = new ArrayList<>();
         Map<String, String> renames = new LinkedHashMap<>();
         long lineCount = 0;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.Command;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;
 import java.io.IOException;
@@ -98,7 +99,7 @@ class GraphConflictTest {
         queue.remote.pushToMainline(EDGE_FROM_X_TO_Y);
 
         TargetAnalyzer analyzer = TargetAnalyzer.create(queue.mirror, RepositoryConfig.of(queue.remote.getUrl()));
-        TargetImpact impact = TargetAnalyzer.computeMainlineImpact(
+        TargetImpact impact = MainlineInspector.computeMainlineImpact(
                 analyzer.analyzeDiff(oldCommit, queue.mirror.fetchMainline()),
                 queue.readUndecidedChanges().submissions());
 

@@ -119,8 +119,7 @@ class BazelRecipeIT {
         String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
         TargetAnalyzer analyzer = TargetAnalyzer.create(
                 mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5)));
-        return TargetAnalyzer.computeMainlineImpact(
-                analyzer.analyzeDiff(remote.resolveRevision("main"), commit), List.of());
+        return analyzer.analyzeDiff(remote.resolveRevision("main"), commit).computeImpact(Map.of(), Integer.MAX_VALUE);
     }
 
     private String addWrapperToPath(String command) {

@@ -86,6 +86,32 @@ class TargetAnalyzerTest {
     }
 
     @Test
+    void diffBeyondRenameLimitAffectsAllTargets() throws IOException {
+        mirror.getGit().runCommand("config", "diff.renameLimit", "1");
+        String entries = formatEntry("0", "", "app/b")
+                + formatEntry("100644", "c", "app/c")
+                + formatEntry("100644", "d", "app/d");
+
+        assertThat(analyzeEntries(TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl())), entries)
+                        .reason())
+                .contains("too many files to detect renames");
+    }
+
+    @Test
+    void replacesDamagedCheckoutAfterRestart() throws IOException {
+        String command = "cat .mergeq/targets.yaml";
+        String entry = formatEntry("100644", "c", "app/b");
+        analyzeEntries(createAnalyzer(command, Duration.ofMinutes(1)), entry);
+        for (String file : List.of("index", "index.lock", "checkout/.mergeq/targets.yaml")) {
+            Files.write(directory.resolve("mirror-targets").resolve(file), new byte[GRAPH.length()]);
+        }
+
+        assertThat(analyzeEntries(createAnalyzer(command, Duration.ofMinutes(1)), entry)
+                        .targets())
+                .containsExactly("app");
+    }
+
+    @Test
     void runsCommandOncePerTreeInCleanCheckout() throws IOException {
         Path log = directory.resolve("runs");
         TargetAnalyzer analyzer = createAnalyzer(
@@ -149,6 +175,6 @@ class TargetAnalyzerTest {
         clone.runCommand("push", remote.getUrl(), "+HEAD:refs/heads/edit");
         String commit = remote.resolveRevision("edit");
         mirror.fetchCommits(List.of(commit));
-        return TargetAnalyzer.computeMainlineImpact(analyzer.analyzeDiff(mainline, commit), List.of());
+        return analyzer.analyzeDiff(mainline, commit).computeImpact(Map.of(), Integer.MAX_VALUE);
     }
 }

@@ -1,0 +1,84 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.MainlineUpdate;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Submission;
+import io.mergeq.core.UndecidedChanges;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteIdentity;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the queue about moves of the mainline that no intent made. */
+final class MainlineRecorder {
+    private static final int MAX_COMMANDS_PER_INSPECTION = 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(MainlineRecorder.class);
+
+    private final LandingQueue queue;
+    private final Mirror mirror;
+    private final MainlineInspector inspector;
+    private @Nullable String inspectedCommit;
+
+    MainlineRecorder(LandingQueue queue, Mirror mirror, MainlineInspector inspector) {
+        this.queue = queue;
+        this.mirror = mirror;
+        this.inspector = inspector;
+    }
+
+    /** Returns whether the queue is at {@code tip}, and its rewrite conflicts have been checked against it. */
+    boolean isRecorded(LandingState state, String tip) {
+        return tip.equals(state.commit()) && (state.rewriteConflicts().isEmpty() || tip.equals(inspectedCommit));
+    }
+
+    /** Records the move to the fetched {@code tip}. If the queue keeps changing, a later step repeats it. */
+    void recordTip(LandingState state, String tip) throws GitException {
+        String oldCommit = state.commit();
+        if (oldCommit == null) {
+            commitUpdate(new MainlineUpdate(null, tip, false, List.of(), false, List.of(), List.of()), 0);
+            return;
+        }
+        UndecidedChanges initialChanges = queue.readState(MainlineRecorder::readUndecidedChanges);
+        MainlineInspector.Inspection inspection = inspector.inspectUpdate(oldCommit, tip, initialChanges.submissions());
+        if (initialChanges.nextSequence() > 0) {
+            RemoteIdentity.requireSameRepository(mirror, oldCommit, tip);
+        }
+        for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
+            UndecidedChanges changes = queue.readState(MainlineRecorder::readUndecidedChanges);
+            if (!oldCommit.equals(changes.mainlineCommit())
+                    || commitUpdate(
+                            inspection.createUpdate(changes.submissions(), state.rewriteConflicts()),
+                            changes.nextSequence())) {
+                return;
+            }
+        }
+    }
+
+    private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {
+        boolean accepted = queue.executeCommand(new MainlineCommand.UpdateMainline(update, expectedSequence));
+        if (accepted) {
+            LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", update.commit());
+            inspectedCommit = update.commit();
+        }
+        return accepted;
+    }
+
+    private static UndecidedChanges readUndecidedChanges(
+            QueueView queue, Function<ChangeId, Submission> submissionsById) {
+        return new UndecidedChanges(
+                queue.getPendingAndHeldChanges().stream()
+                        .map(PendingChange::getId)
+                        .map(submissionsById)
+                        .toList(),
+                queue.getNextSequence(),
+                queue.getMainline().getCommit(),
+                queue.getTimeMs());
+    }
+}
