@@ -40,9 +40,7 @@ binding says that `log_size_for_flush` of 0, its default, does so. The Java bind
    message limit, and `BuildDispatcher` sends the request again after each heartbeat. Workers need only the `GitChange` lines.
 3. **`limits.max_request_bytes` has no upper bound.** Above 32 MiB, a request can exceed the entry limit, which fails every
    command in its batch. The default is 4 MiB.
-4. **A mirror is not repaired after power loss.** `CommitWriter` renames loose objects without `fsync`, and `Mirror.open` neither
-   verifies nor recreates the repository. With git 2.39.5, after the loose object of the tip in a bare repository was truncated
-   by hand, `git fetch` exited with status 128. The remedy is to stop the node and delete its mirror.
+4. **A mirror was not repaired after power loss.** Fixed: see [Repairing a damaged mirror](mirror-repair.md).
 
 ## Duplication
 
