@@ -15,14 +15,14 @@ public record BuildConfig(String repositoryUrl, String command, Duration timeout
     static BuildConfig read(YamlSection section) {
         return new BuildConfig(
                 section.requireRepositoryUrl("repository_url"),
-                section.require("command", Values::parseCommand),
-                section.find("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT));
+                section.requireValue("command", Values::parseCommand),
+                section.findValue("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT));
     }
 
     YamlDocument toYaml() {
         return new YamlDocument()
-                .put("repository_url", repositoryUrl)
-                .put("command", command)
-                .put("timeout", timeout);
+                .putField("repository_url", repositoryUrl)
+                .putField("command", command)
+                .putField("timeout", timeout);
     }
 }

@@ -57,7 +57,7 @@ public final class CertificateAuthority {
     /** Writes {@code ca.pem} to {@code directory}. */
     public ClientTls writeClientTls(Path directory) throws IOException {
         ClientTls tls = new ClientTls(directory.resolve("ca.pem"));
-        PrivateFiles.write(tls.trustedCertificate(), certificatePem);
+        PrivateFiles.replaceFile(tls.trustedCertificate(), certificatePem);
         return tls;
     }
 
@@ -75,8 +75,8 @@ public final class CertificateAuthority {
                         Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth)));
         ServerTls tls = new ServerTls(
                 directory.resolve("certificate.pem"), directory.resolve("key.pem"), writeClientTls(directory));
-        PrivateFiles.write(tls.certificate(), serverCertificatePem);
-        PrivateFiles.write(
+        PrivateFiles.replaceFile(tls.certificate(), serverCertificatePem);
+        PrivateFiles.replaceFile(
                 tls.privateKey(),
                 formatPem("PRIVATE KEY", serverKeyPair.getPrivate().getEncoded()));
         return tls;

@@ -25,7 +25,7 @@ public record ClientConfig(List<URI> urls, Token token, Optional<ClientTls> tls)
                 FORMAT,
                 section -> new ClientConfig(
                         section.requireList("urls", ClientConfig::parseUrl),
-                        section.require("token", Token::parse),
+                        section.requireValue("token", Token::parse),
                         section.findSection("tls", ClientTls::read)));
     }
 
@@ -42,10 +42,10 @@ public record ClientConfig(List<URI> urls, Token token, Optional<ClientTls> tls)
 
     public void save(Path file) throws IOException {
         new YamlDocument()
-                .put("format", FORMAT)
-                .put("urls", urls)
-                .put("token", token.value())
-                .putIfPresent("tls", tls.map(ClientTls::toYaml))
-                .write(file);
+                .putField("format", FORMAT)
+                .putField("urls", urls)
+                .putField("token", token.value())
+                .putFieldIfPresent("tls", tls.map(ClientTls::toYaml))
+                .writeFile(file);
     }
 }

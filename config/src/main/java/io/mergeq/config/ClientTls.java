@@ -52,6 +52,6 @@ public record ClientTls(Path trustedCertificate) {
     }
 
     YamlDocument toYaml() {
-        return new YamlDocument().put("trusted_certificate", trustedCertificate);
+        return new YamlDocument().putField("trusted_certificate", trustedCertificate);
     }
 }

@@ -54,23 +54,23 @@ public record CoordinatorConfig(
 
     private static CoordinatorConfig read(YamlSection section, Function<String, String> policyParser) {
         CoordinatorConfig config = new CoordinatorConfig(
-                section.require("cluster_id", Values::parseName),
-                section.require("node_id", Values::parseName),
+                section.requireValue("cluster_id", Values::parseName),
+                section.requireValue("node_id", Values::parseName),
                 section.requireSections("peers", Peer::read),
-                section.find("listen_host", Function.identity()).orElse(HostPort.LOOPBACK_HOST),
+                section.findValue("listen_host", Function.identity()).orElse(HostPort.LOOPBACK_HOST),
                 section.requirePath("data_directory"),
-                section.find("budget", Values::parsePositiveInt).orElse(DEFAULT_BUDGET),
-                section.find("policy", policyParser),
+                section.findValue("budget", Values::parsePositiveInt).orElse(DEFAULT_BUDGET),
+                section.findValue("policy", policyParser),
                 section.findSection("timings", Timings::read).orElse(Timings.DEFAULT),
                 section.findSection("limits", Limits::read).orElse(Limits.DEFAULT),
                 section.requireSection("credentials", Credentials::read),
                 section.findSection("tls", ServerTls::read),
                 section.findSection("repository", RepositoryConfig::read));
-        config.validate(section);
+        config.validatePeers(section);
         return config;
     }
 
-    private void validate(YamlSection section) {
+    private void validatePeers(YamlSection section) {
         List<String> ids = peers.stream().map(Peer::id).toList();
         List<HostPort> addresses = peers.stream()
                 .flatMap(peer -> Stream.of(peer.grpcAddress(), peer.httpAddress()))
@@ -98,20 +98,20 @@ public record CoordinatorConfig(
         Path usersFile = file.resolveSibling(UsersFile.FILE_NAME);
         UsersFile.save(usersFile, credentials.users().getUsersByTokenHash().values());
         new YamlDocument()
-                .put("format", FORMAT)
-                .put("cluster_id", clusterId)
-                .put("node_id", nodeId)
-                .put("peers", peers.stream().map(Peer::toYaml).toList())
-                .put("listen_host", listenHost)
-                .put("data_directory", dataDirectory)
-                .put("budget", budget)
-                .putIfPresent("policy", policy)
-                .put("timings", timings.toYaml())
-                .put("limits", limits.toYaml())
-                .put("credentials", credentials.toYaml(usersFile))
-                .putIfPresent("tls", tls.map(ServerTls::toYaml))
-                .putIfPresent("repository", repository.map(RepositoryConfig::toYaml))
-                .write(file);
+                .putField("format", FORMAT)
+                .putField("cluster_id", clusterId)
+                .putField("node_id", nodeId)
+                .putField("peers", peers.stream().map(Peer::toYaml).toList())
+                .putField("listen_host", listenHost)
+                .putField("data_directory", dataDirectory)
+                .putField("budget", budget)
+                .putFieldIfPresent("policy", policy)
+                .putField("timings", timings.toYaml())
+                .putField("limits", limits.toYaml())
+                .putField("credentials", credentials.toYaml(usersFile))
+                .putFieldIfPresent("tls", tls.map(ServerTls::toYaml))
+                .putFieldIfPresent("repository", repository.map(RepositoryConfig::toYaml))
+                .writeFile(file);
     }
 
     public Peer getSelf() {
@@ -142,22 +142,6 @@ public record CoordinatorConfig(
     }
 
     public CoordinatorConfig withTimings(Timings timings) {
-        return new CoordinatorConfig(
-                clusterId,
-                nodeId,
-                peers,
-                listenHost,
-                dataDirectory,
-                budget,
-                policy,
-                timings,
-                limits,
-                credentials,
-                tls,
-                repository);
-    }
-
-    public CoordinatorConfig withLimits(Limits limits) {
         return new CoordinatorConfig(
                 clusterId,
                 nodeId,

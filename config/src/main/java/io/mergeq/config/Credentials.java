@@ -5,9 +5,6 @@ import java.util.Optional;
 
 /** What a coordinator needs to authenticate its callers. The only secret is the token that it presents to its peers. */
 public record Credentials(Token peerToken, TokenHash workerTokenHash, UserDirectory users) {
-    public boolean isPeerToken(String token) {
-        return new Token(token).computeHash().equals(peerToken.computeHash());
-    }
 
     public boolean isWorkerToken(String token) {
         return new Token(token).computeHash().equals(workerTokenHash);
@@ -19,15 +16,15 @@ public record Credentials(Token peerToken, TokenHash workerTokenHash, UserDirect
 
     static Credentials read(YamlSection section) {
         return new Credentials(
-                section.require("peer_token", Token::parse),
-                section.require("worker_token_sha256", TokenHash::parse),
+                section.requireValue("peer_token", Token::parse),
+                section.requireValue("worker_token_sha256", TokenHash::parse),
                 new UsersFile(section.requirePath("users_file")));
     }
 
     YamlDocument toYaml(Path usersFile) {
         return new YamlDocument()
-                .put("peer_token", peerToken.value())
-                .put("worker_token_sha256", workerTokenHash.hex())
-                .put("users_file", usersFile);
+                .putField("peer_token", peerToken.value())
+                .putField("worker_token_sha256", workerTokenHash.hex())
+                .putField("users_file", usersFile);
     }
 }

@@ -13,15 +13,17 @@ public record Limits(int maxRequestBytes, int maxTargetsPerChange, int maxPendin
 
     static Limits read(YamlSection section) {
         return new Limits(
-                section.find("max_request_bytes", Values::parsePositiveInt).orElse(DEFAULT.maxRequestBytes),
-                section.find("max_targets_per_change", Values::parsePositiveInt).orElse(DEFAULT.maxTargetsPerChange),
-                section.find("max_pending_changes", Values::parsePositiveInt).orElse(DEFAULT.maxPendingChanges));
+                section.findValue("max_request_bytes", Values::parsePositiveInt).orElse(DEFAULT.maxRequestBytes),
+                section.findValue("max_targets_per_change", Values::parsePositiveInt)
+                        .orElse(DEFAULT.maxTargetsPerChange),
+                section.findValue("max_pending_changes", Values::parsePositiveInt)
+                        .orElse(DEFAULT.maxPendingChanges));
     }
 
     YamlDocument toYaml() {
         return new YamlDocument()
-                .put("max_request_bytes", maxRequestBytes)
-                .put("max_targets_per_change", maxTargetsPerChange)
-                .put("max_pending_changes", maxPendingChanges);
+                .putField("max_request_bytes", maxRequestBytes)
+                .putField("max_targets_per_change", maxTargetsPerChange)
+                .putField("max_pending_changes", maxPendingChanges);
     }
 }

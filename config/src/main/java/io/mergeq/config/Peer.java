@@ -11,13 +11,16 @@ import java.net.URI;
 public record Peer(String id, HostPort grpcAddress, HostPort httpAddress) {
     static Peer read(YamlSection section) {
         return new Peer(
-                section.require("id", Values::parseName),
-                section.require("grpc_address", HostPort::parse),
-                section.require("http_address", HostPort::parse));
+                section.requireValue("id", Values::parseName),
+                section.requireValue("grpc_address", HostPort::parse),
+                section.requireValue("http_address", HostPort::parse));
     }
 
     YamlDocument toYaml() {
-        return new YamlDocument().put("id", id).put("grpc_address", grpcAddress).put("http_address", httpAddress);
+        return new YamlDocument()
+                .putField("id", id)
+                .putField("grpc_address", grpcAddress)
+                .putField("http_address", httpAddress);
     }
 
     public URI getHttpUrl(boolean usesTls) {

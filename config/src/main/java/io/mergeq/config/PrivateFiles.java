@@ -1,7 +1,6 @@
 package io.mergeq.config;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,7 +19,7 @@ public final class PrivateFiles {
     }
 
     /** Replaces {@code file} atomically and durably, creating its directory if necessary. */
-    public static void write(Path file, String content) throws IOException {
+    public static void replaceFile(Path file, String content) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("");
         createDirectories(directory);
         Path temporaryFile = Files.createTempFile(
@@ -34,8 +33,6 @@ public final class PrivateFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        FileSync.syncPath(directory);
     }
 }

@@ -20,14 +20,14 @@ public record RepositoryConfig(String url, Optional<String> targetCommand, Durat
     static RepositoryConfig read(YamlSection section) {
         return new RepositoryConfig(
                 section.requireRepositoryUrl("url"),
-                section.find("target_command", Values::parseCommand),
-                section.find("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT));
+                section.findValue("target_command", Values::parseCommand),
+                section.findValue("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT));
     }
 
     YamlDocument toYaml() {
         return new YamlDocument()
-                .put("url", url)
-                .putIfPresent("target_command", targetCommand)
-                .put("target_timeout", targetTimeout);
+                .putField("url", url)
+                .putFieldIfPresent("target_command", targetCommand)
+                .putField("target_timeout", targetTimeout);
     }
 }

@@ -44,6 +44,6 @@ public record ServerTls(Path certificate, Path privateKey, ClientTls trust) {
     }
 
     YamlDocument toYaml() {
-        return trust.toYaml().put("certificate", certificate).put("private_key", privateKey);
+        return trust.toYaml().putField("certificate", certificate).putField("private_key", privateKey);
     }
 }

@@ -29,11 +29,11 @@ public record Timings(
 
     static Timings read(YamlSection section) {
         Timings timings = new Timings(
-                section.find("election_timeout", Values::parseDuration).orElse(DEFAULT.electionTimeout),
-                section.find("lease_duration", Values::parseDuration).orElse(DEFAULT.leaseDuration),
-                section.find("lease_margin", Values::parseDuration).orElse(DEFAULT.leaseMargin),
-                section.find("suspicion_timeout", Values::parseDuration).orElse(DEFAULT.suspicionTimeout),
-                section.find("snapshot_interval", Values::parseDuration).orElse(DEFAULT.snapshotInterval));
+                section.findValue("election_timeout", Values::parseDuration).orElse(DEFAULT.electionTimeout),
+                section.findValue("lease_duration", Values::parseDuration).orElse(DEFAULT.leaseDuration),
+                section.findValue("lease_margin", Values::parseDuration).orElse(DEFAULT.leaseMargin),
+                section.findValue("suspicion_timeout", Values::parseDuration).orElse(DEFAULT.suspicionTimeout),
+                section.findValue("snapshot_interval", Values::parseDuration).orElse(DEFAULT.snapshotInterval));
         if (timings.suspicionTimeout.compareTo(MIN_SUSPICION_TIMEOUT) < 0) {
             throw section.createFieldError(
                     "suspicion_timeout", describeMinimum(MIN_SUSPICION_TIMEOUT, timings.suspicionTimeout));
@@ -53,10 +53,10 @@ public record Timings(
 
     YamlDocument toYaml() {
         return new YamlDocument()
-                .put("election_timeout", electionTimeout)
-                .put("lease_duration", leaseDuration)
-                .put("lease_margin", leaseMargin)
-                .put("suspicion_timeout", suspicionTimeout)
-                .put("snapshot_interval", snapshotInterval);
+                .putField("election_timeout", electionTimeout)
+                .putField("lease_duration", leaseDuration)
+                .putField("lease_margin", leaseMargin)
+                .putField("suspicion_timeout", suspicionTimeout)
+                .putField("snapshot_interval", snapshotInterval);
     }
 }

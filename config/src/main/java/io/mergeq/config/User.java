@@ -4,12 +4,15 @@ package io.mergeq.config;
 public record User(String name, Role role, TokenHash tokenHash) {
     static User read(YamlSection section) {
         return new User(
-                section.require("name", Values::parseName),
-                section.require("role", Role::parse),
-                section.require("token_sha256", TokenHash::parse));
+                section.requireValue("name", Values::parseName),
+                section.requireValue("role", Role::parse),
+                section.requireValue("token_sha256", TokenHash::parse));
     }
 
     YamlDocument toYaml() {
-        return new YamlDocument().put("name", name).put("role", role).put("token_sha256", tokenHash.hex());
+        return new YamlDocument()
+                .putField("name", name)
+                .putField("role", role)
+                .putField("token_sha256", tokenHash.hex());
     }
 }

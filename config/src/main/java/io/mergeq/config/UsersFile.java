@@ -36,14 +36,14 @@ public final class UsersFile implements UserDirectory {
 
     public static void save(Path file, Collection<User> users) throws IOException {
         new YamlDocument()
-                .put("format", FORMAT)
-                .put(
+                .putField("format", FORMAT)
+                .putField(
                         "users",
                         users.stream()
                                 .sorted(Comparator.comparing(User::name))
                                 .map(User::toYaml)
                                 .toList())
-                .write(file);
+                .writeFile(file);
     }
 
     public Path getPath() {

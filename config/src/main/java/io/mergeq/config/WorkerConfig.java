@@ -40,14 +40,14 @@ public record WorkerConfig(
     }
 
     private static WorkerConfig read(YamlSection section, Optional<String> nameOverride) {
-        Optional<String> name = section.find("name", Values::parseName);
+        Optional<String> name = section.findValue("name", Values::parseName);
         WorkerConfig config = new WorkerConfig(
-                section.require("cluster_id", Values::parseName),
+                section.requireValue("cluster_id", Values::parseName),
                 nameOverride.or(() -> name).orElseGet(() -> getHostName(section)),
-                section.require("slots", Values::parsePositiveInt),
+                section.requireValue("slots", Values::parsePositiveInt),
                 section.requireList("coordinators", HostPort::parse),
                 section.requirePath("data_directory"),
-                section.require("token", Token::parse),
+                section.requireValue("token", Token::parse),
                 section.findSection("tls", ClientTls::read),
                 section.findSection("build", BuildConfig::read));
         if (config.tls.isEmpty()) {
@@ -66,25 +66,25 @@ public record WorkerConfig(
     }
 
     public void save(Path file) throws IOException {
-        toYaml(Optional.of(name)).write(file);
+        toYaml(Optional.of(name)).writeFile(file);
     }
 
     /** Writes this configuration without its name, so that many machines can use copies of one file. */
     public void saveWithoutName(Path file) throws IOException {
-        toYaml(Optional.empty()).write(file);
+        toYaml(Optional.empty()).writeFile(file);
     }
 
     private YamlDocument toYaml(Optional<String> savedName) {
         return new YamlDocument()
-                .put("format", FORMAT)
-                .put("cluster_id", clusterId)
-                .putIfPresent("name", savedName)
-                .put("slots", slots)
-                .put("coordinators", coordinators)
-                .put("data_directory", dataDirectory)
-                .put("token", token.value())
-                .putIfPresent("tls", tls.map(ClientTls::toYaml))
-                .putIfPresent("build", build.map(BuildConfig::toYaml));
+                .putField("format", FORMAT)
+                .putField("cluster_id", clusterId)
+                .putFieldIfPresent("name", savedName)
+                .putField("slots", slots)
+                .putField("coordinators", coordinators)
+                .putField("data_directory", dataDirectory)
+                .putField("token", token.value())
+                .putFieldIfPresent("tls", tls.map(ClientTls::toYaml))
+                .putFieldIfPresent("build", build.map(BuildConfig::toYaml));
     }
 
     public WorkerConfig withTls(Optional<ClientTls> tls) {

@@ -13,19 +13,19 @@ import org.yaml.snakeyaml.Yaml;
 final class YamlDocument {
     private final Map<String, Object> fields = new LinkedHashMap<>();
 
-    YamlDocument put(String key, Object value) {
+    YamlDocument putField(String key, Object value) {
         fields.put(key, value);
         return this;
     }
 
-    YamlDocument putIfPresent(String key, Optional<?> value) {
+    YamlDocument putFieldIfPresent(String key, Optional<?> value) {
         value.ifPresent(present -> fields.put(key, present));
         return this;
     }
 
-    void write(Path file) throws IOException {
+    void writeFile(Path file) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("").normalize();
-        PrivateFiles.write(file, new Yaml().dumpAsMap(convertValue(this, directory)));
+        PrivateFiles.replaceFile(file, new Yaml().dumpAsMap(convertValue(this, directory)));
     }
 
     private static Object convertValue(Object value, Path directory) {

@@ -72,8 +72,8 @@ public final class YamlSection {
     }
 
     private static <T> T readRoot(Path file, Node root, String format, Function<YamlSection, T> reader) {
-        return new YamlSection(file, "", root).read("", section -> {
-            String actual = section.require("format", Function.identity());
+        return new YamlSection(file, "", root).readFields("", section -> {
+            String actual = section.requireValue("format", Function.identity());
             if (!actual.equals(format)) {
                 throw section.createFieldError("format", "must be '" + format + "', but was '" + actual + "'");
             }
@@ -96,22 +96,23 @@ public final class YamlSection {
         }
     }
 
-    public <T> Optional<T> find(String key, Function<String, T> parser) {
+    public <T> Optional<T> findValue(String key, Function<String, T> parser) {
         return findNode(key).map(value -> parseScalar(value, key, parser));
     }
 
-    public <T> T require(String key, Function<String, T> parser) {
+    public <T> T requireValue(String key, Function<String, T> parser) {
         return parseScalar(requireNode(key), key, parser);
     }
 
     /** Returns a path field, resolved against the directory of the file. */
     Path requirePath(String key) {
-        return require(key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
+        return requireValue(
+                key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
     }
 
     /** Returns a git URL field; a relative path is resolved against the directory of the file. */
     String requireRepositoryUrl(String key) {
-        return require(
+        return requireValue(
                 key,
                 text -> Values.parseRepositoryUrl(text, file.toAbsolutePath().resolveSibling("")));
     }
@@ -158,10 +159,10 @@ public final class YamlSection {
     }
 
     private <T> T readSection(Node value, String key, Function<YamlSection, T> reader) {
-        return new YamlSection(file, prefix + key, value).read(prefix + key, reader);
+        return new YamlSection(file, prefix + key, value).readFields(prefix + key, reader);
     }
 
-    private <T> T read(String name, Function<YamlSection, T> reader) {
+    private <T> T readFields(String name, Function<YamlSection, T> reader) {
         T result = locateErrors(node, name, () -> reader.apply(this));
         for (String key : fields.keySet()) {
             if (!knownFields.contains(key)) {

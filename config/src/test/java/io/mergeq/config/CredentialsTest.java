@@ -34,7 +34,6 @@ class CredentialsTest {
         List<String> tokens = List.of(
                 peer, worker, administrator, "", credentials.workerTokenHash().hex());
 
-        assertThat(tokens).filteredOn(credentials::isPeerToken).containsExactly(peer);
         assertThat(tokens).filteredOn(credentials::isWorkerToken).containsExactly(worker);
         assertThat(tokens)
                 .filteredOn(token -> credentials.findUser(token).isPresent())

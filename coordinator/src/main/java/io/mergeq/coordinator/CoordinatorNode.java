@@ -25,7 +25,7 @@ import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.protocol.loop.ThreadEventLoop;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.ReplicatedLog;
-import io.mergeq.replication.raft.RaftLog;
+import io.mergeq.replication.raft.RaftLogFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,7 +86,7 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
-        ReplicatedLog<Proposal> log = RaftLog.start(
+        ReplicatedLog<Proposal> log = RaftLogFactory.startLog(
                 NodeOptions.createLogOptions(config),
                 transport,
                 new StateThreadAdapter(loop, replica, store, modeCheck));

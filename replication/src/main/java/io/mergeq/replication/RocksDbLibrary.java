@@ -11,7 +11,7 @@ public final class RocksDbLibrary {
     private RocksDbLibrary() {}
 
     /** Extracts the library into {@code directory} once per process. Must precede any other use of RocksDB. */
-    public static void load(Path directory) throws IOException {
+    public static void loadLibrary(Path directory) throws IOException {
         Files.createDirectories(directory);
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();

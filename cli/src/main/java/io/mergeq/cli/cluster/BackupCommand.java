@@ -5,10 +5,10 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.FileSync;
 import io.mergeq.coordinator.backup.BackupArchive;
 import io.mergeq.coordinator.backup.BackupMetadata;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -61,15 +61,9 @@ public final class BackupCommand implements Callable<Integer> {
         partialFile.toFile().deleteOnExit();
         BackupMetadata backup =
                 new BackupClient(clientOptions.loadConfig()).downloadBackup(partialFile, BackupArchive::verifyArchive);
-        syncPath(partialFile);
+        FileSync.syncPath(partialFile);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(directory);
+        FileSync.syncPath(directory);
         return backup;
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }

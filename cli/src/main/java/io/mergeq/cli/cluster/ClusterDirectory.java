@@ -117,7 +117,7 @@ public record ClusterDirectory(Path root) {
         }
         Path source = tls.get().trustedCertificate();
         Path copy = directory.resolve(source.getFileName());
-        PrivateFiles.write(copy, Files.readString(source));
+        PrivateFiles.replaceFile(copy, Files.readString(source));
         return Optional.of(new ClientTls(copy));
     }
 }

@@ -102,7 +102,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             if (!field.find()) {
                 throw new CommandException(ExitStatus.USAGE_ERROR, file + ": cluster_id must be on a line of its own");
             }
-            PrivateFiles.write(file, field.replaceFirst("$1 " + clusterId));
+            PrivateFiles.replaceFile(file, field.replaceFirst("$1 " + clusterId));
         }
     }
 }

@@ -38,7 +38,7 @@ final class ProxyNetwork implements Closeable {
                 config = config.replace(peer.grpcAddress().toString(), address.toString());
             }
         }
-        PrivateFiles.write(configFile, config);
+        PrivateFiles.replaceFile(configFile, config);
     }
 
     Link getLink(String source, String destination) {

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import io.mergeq.config.FileSync;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import java.io.BufferedOutputStream;
@@ -39,7 +40,7 @@ public final class PreparedSnapshot {
             List<Path> historyFiles = history.saveCheckpoint(directory, position);
             writeQueueFile(directory.resolve(QUEUE_FILE_NAME));
             new SnapshotManifest(position, historyFiles).writeTo(directory);
-            StorageFiles.syncPath(directory);
+            FileSync.syncPath(directory);
         } catch (IOException exception) {
             throw new StorageException("cannot write the snapshot " + directory, exception);
         }
@@ -66,6 +67,6 @@ public final class PreparedSnapshot {
                 new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
             SnapshotCodec.writeSnapshot(queue, output);
         }
-        StorageFiles.syncPath(file);
+        FileSync.syncPath(file);
     }
 }

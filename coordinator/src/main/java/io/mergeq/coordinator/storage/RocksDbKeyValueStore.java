@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import io.mergeq.config.FileSync;
 import io.mergeq.replication.RocksDbLibrary;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -39,7 +40,7 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         StorageFiles.deleteDirectory(stagingDirectory);
         StorageFiles.deleteDirectory(databaseDirectory);
         Files.createDirectories(databaseDirectory);
-        RocksDbLibrary.load(workingDirectory);
+        RocksDbLibrary.loadLibrary(workingDirectory);
         settings = new RocksDbSettings();
         database = openDatabase(true);
     }
@@ -130,7 +131,7 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         }
         Files.delete(stagingDirectory);
         for (Path file : files) {
-            StorageFiles.syncPath(file);
+            FileSync.syncPath(file);
         }
         return files;
     }

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import io.mergeq.config.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,14 +20,7 @@ final class StorageFiles {
 
     static void writeSyncedFile(Path file, byte[] content) throws IOException {
         Files.write(file, content, StandardOpenOption.CREATE_NEW);
-        syncPath(file);
-    }
-
-    /** Flushes a file or a directory to the disk. */
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        FileSync.syncPath(file);
     }
 
     /** Creates {@code directory}, and excludes other processes from it until the returned channel is closed. */

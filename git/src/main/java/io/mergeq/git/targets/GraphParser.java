@@ -105,7 +105,7 @@ final class GraphParser {
     }
 
     private static Target readTarget(YamlSection section, Map<String, YamlSection> sectionsByName) {
-        String name = section.require("name", GraphParser::parseName);
+        String name = section.requireValue("name", GraphParser::parseName);
         if (sectionsByName.put(name, section) != null) {
             throw section.createFieldError("name", "'" + name + "' is defined more than once");
         }

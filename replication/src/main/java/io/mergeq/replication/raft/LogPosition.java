@@ -4,7 +4,7 @@ package io.mergeq.replication.raft;
 record LogPosition(long term, long index) implements Comparable<LogPosition> {
     static final LogPosition EMPTY = new LogPosition(0, 0);
 
-    boolean reaches(LogPosition other) {
+    boolean isAtLeast(LogPosition other) {
         return compareTo(other) >= 0;
     }
 

@@ -62,7 +62,7 @@ final class RestartGate {
         if (bound == null) {
             bound = new Bound(
                     states.values().stream().mapToLong(PeerState::term).reduce(storedTerm, Math::max), maxPosition);
-        } else if (!maxPosition.reaches(bound.logPosition())) {
+        } else if (!maxPosition.isAtLeast(bound.logPosition())) {
             // Every complete round gives a valid bound, so keep the lowest. A rising bound could stay ahead of the
             // local log under load, and a fixed one could name an uncommitted entry that no node holds any more.
             bound = new Bound(bound.term(), maxPosition);
@@ -87,12 +87,12 @@ final class RestartGate {
         if (passed) {
             return true;
         }
-        return candidatePosition.reaches(bound.logPosition())
-                && (localPosition.reaches(bound.logPosition()) || !readyPeersFormMajority);
+        return candidatePosition.isAtLeast(bound.logPosition())
+                && (localPosition.isAtLeast(bound.logPosition()) || !readyPeersFormMajority);
     }
 
     synchronized boolean allowsRead(LogPosition localPosition) {
-        return passed || (bound != null && localPosition.reaches(bound.logPosition()));
+        return passed || (bound != null && localPosition.isAtLeast(bound.logPosition()));
     }
 
     synchronized boolean hasBound() {

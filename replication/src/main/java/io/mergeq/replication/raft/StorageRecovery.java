@@ -74,7 +74,7 @@ final class StorageRecovery {
 
     /** Returns whether a log that ends at {@code position} has every committed entry of the quarantined one. */
     boolean coversLostLog(LogPosition position) {
-        return position.reaches(Objects.requireNonNullElse(lostPosition, LogPosition.EMPTY));
+        return position.isAtLeast(Objects.requireNonNullElse(lostPosition, LogPosition.EMPTY));
     }
 
     Path getMarkerFile() {

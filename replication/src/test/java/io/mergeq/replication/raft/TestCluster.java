@@ -66,7 +66,7 @@ final class TestCluster implements AutoCloseable {
                 .until(condition);
     }
 
-    static boolean succeeds(CompletableFuture<?> future) {
+    static boolean awaitSuccess(CompletableFuture<?> future) {
         return future.handle((result, error) -> error == null)
                 .orTimeout(60, TimeUnit.SECONDS)
                 .join();
@@ -200,7 +200,7 @@ final class TestCluster implements AutoCloseable {
         AtomicReference<TestNode> leader = new AtomicReference<>();
         waitUntil(() -> {
             candidates.stream()
-                    .filter(node -> succeeds(node.log().confirmLeadership(node.state().leaderTerm)))
+                    .filter(node -> awaitSuccess(node.log().confirmLeadership(node.state().leaderTerm)))
                     .forEach(leader::set);
             return leader.get() != null;
         });
@@ -229,7 +229,7 @@ final class TestCluster implements AutoCloseable {
                 values.stream().map(leader::proposeValue).toList();
         fault.run();
         IntStream.range(0, count)
-                .filter(index -> succeeds(results.get(index)))
+                .filter(index -> awaitSuccess(results.get(index)))
                 .forEach(index -> acknowledgedValues.add(values.get(index)));
     }
 

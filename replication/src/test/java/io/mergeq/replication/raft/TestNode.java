@@ -21,7 +21,7 @@ record TestNode(String id, NodeTransport transport, ReplicatedLog<String> log, L
         NodeTransport transport = new NodeTransport(transportOptions);
         ListStateMachine state = new ListStateMachine();
         try {
-            ReplicatedLog<String> log = RaftLog.start(logOptions, transport, state);
+            ReplicatedLog<String> log = RaftLogFactory.startLog(logOptions, transport, state);
             transport.start();
             return new TestNode(transportOptions.nodeId(), transport, log, state);
         } catch (IOException e) {
@@ -36,7 +36,7 @@ record TestNode(String id, NodeTransport transport, ReplicatedLog<String> log, L
 
     /** Returns the values after a linearizable read, which is retried until it succeeds. */
     List<String> readValues() {
-        waitUntil(() -> TestCluster.succeeds(log.awaitReadBarrier()));
+        waitUntil(() -> TestCluster.awaitSuccess(log.awaitReadBarrier()));
         return state.getValues();
     }
 

@@ -23,12 +23,12 @@ public record LoadDescription(String name, Map<LoadParameter, Double> values) {
     /** Reads a YAML description. Any error is a {@link ConfigException} with the file, line and field. */
     public static LoadDescription readFile(Path file) {
         return YamlSection.readFile(file, FORMAT, section -> {
-            String name = section.find("name", Function.identity()).orElse(String.valueOf(file.getFileName()));
-            Profile profile = section.find("profile", Profile::parseName).orElse(Profile.PEAK);
+            String name = section.findValue("name", Function.identity()).orElse(String.valueOf(file.getFileName()));
+            Profile profile = section.findValue("profile", Profile::parseName).orElse(Profile.PEAK);
             Map<LoadParameter, Double> values =
                     new HashMap<>(profile.getDescription().values());
             for (LoadParameter parameter : LoadParameter.values()) {
-                section.find(parameter.getFieldName(), parameter::parseValue)
+                section.findValue(parameter.getFieldName(), parameter::parseValue)
                         .ifPresent(value -> values.put(parameter, value));
             }
             return new LoadDescription(name, values);

@@ -1,0 +1,108 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.replication.LogStateMachine;
+import io.mergeq.replication.NodeTransport;
+import io.mergeq.replication.RaftLogOptions;
+import io.mergeq.replication.ReplicatedLog;
+import io.mergeq.replication.RocksDbLibrary;
+import io.mergeq.replication.TransportOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+
+/** Assembles a {@link RaftLog} from its storage, restart gate, services and periodic tasks. */
+public final class RaftLogFactory {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private RaftLogFactory() {}
+
+    /**
+     * Opens the node's storage and adds the Raft service to {@code transport}, which the caller starts afterwards.
+     * {@code stateMachine} may be called before this returns.
+     *
+     * @throws IOException if the storage is damaged, in use or belongs to another cluster
+     */
+    public static <C> ReplicatedLog<C> startLog(
+            RaftLogOptions options, NodeTransport transport, LogStateMachine<C> stateMachine) throws IOException {
+        TransportOptions cluster = transport.getOptions();
+        RocksDbLibrary.loadLibrary(options.directory());
+        String groupId = RaftSettings.configureGroup(cluster);
+        StorageIdentity.claimDirectory(options.directory(), cluster);
+
+        RestartGate gate = new RestartGate(transport.getPeerIds());
+        RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate);
+        GateFilter gateFilter = new GateFilter(gate, () -> node.getPeerState().logPosition());
+        IncarnationTable incarnations =
+                new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
+        StorageRecovery recovery = new StorageRecovery(options.directory());
+        Map<String, PeerClient> peers = PeerClient.createClients(transport, incarnations);
+        CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
+        RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
+            var unused = ThreadPoolsFactory.runInThread(groupId, task);
+        });
+        ElectionTimeout electionTimeout = new ElectionTimeout(options.electionTimeout(), Utils::monotonicMs);
+        NodeOptions nodeOptions = new RaftNodeOptions(peers, gateFilter, electionTimeout);
+        nodeOptions.setFsm(adapter);
+        RaftSettings.configureNode(nodeOptions, options, cluster.members().keySet());
+        recovery.prepareStorage(groupId, nodeOptions);
+        SnapshotScrubber scrubber =
+                new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
+
+        SnapshotScheduler scheduler =
+                new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot, new Random());
+        ReadBarrier readBarrier = new ReadBarrier(node, gate);
+        PeriodicTasks tasks = new PeriodicTasks();
+        RaftLog<C> log = new RaftLog<>(node, readBarrier, tasks);
+        try {
+            loadStorage(node, options, nodeOptions, adapter);
+            gate.recordStoredTerm(node.getStatus().term());
+            // SOFAJRaft does not sync the parent of the directories that it creates.
+            Utils.fsync(options.directory().toFile());
+            transport.addPeerService(new RaftService(
+                    cluster.nodeId(),
+                    new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
+                    new PeerStateReporter(node, incarnations, recovery)));
+        } catch (IOException | RuntimeException e) {
+            recovery.recordFailure();
+            log.close();
+            throw e;
+        }
+        tasks.scheduleTask("election tick", electionTimeout.getTickInterval(), electionTimeout::recordTick);
+        PeerPoller poller = new PeerPoller(transport, gate, incarnations, recovery);
+        tasks.scheduleTask("restart gate", CHECK_INTERVAL, new GateTask(node, gate, poller, readBarrier, recovery));
+        tasks.scheduleTask("replacement", CHECK_INTERVAL, () -> {
+            if (gate.hasBound() && !peers.isEmpty() && !incarnations.isOwnIncarnationLatest()) {
+                adapter.reportFatalError(new IOException(
+                        "this process has been replaced by a later one with the id " + cluster.nodeId()));
+            }
+        });
+        tasks.scheduleTask("scrub timer", SnapshotScrubber.INTERVAL, scrubber::requestVerification);
+        tasks.scheduleTask("scrub", CHECK_INTERVAL, scrubber::runRequestedVerification);
+        tasks.scheduleTask("snapshot", CHECK_INTERVAL, scheduler);
+        tasks.scheduleTask("vote timeout", options.electionTimeout(), node::abandonStalledElection);
+        return log;
+    }
+
+    private static void loadStorage(
+            RaftNode node, RaftLogOptions options, NodeOptions nodeOptions, RaftStateMachine<?> adapter)
+            throws IOException {
+        Throwable cause;
+        try {
+            if (node.init(nodeOptions)) {
+                return;
+            }
+            cause = adapter.getFatalError();
+        } catch (RuntimeException e) {
+            cause = e;
+        }
+        throw new IOException(
+                "the vote file or the snapshot in " + options.directory() + " is missing, damaged or unsupported"
+                        + (cause == null ? "" : ": " + cause),
+                cause);
+    }
+}
