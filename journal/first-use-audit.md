@@ -1,49 +1,92 @@
 # First-use audit
 
-The README and docs were tried in fresh clones, as a new user who is not root, starting from empty Maven repositories.
-The machine had 32 cores and a load average of 40 to 90. The audit is partial; see [Not checked](#not-checked).
+The README and every page of `docs/` were tried in fresh clones, as new users who are not root, starting from empty Maven
+repositories. The machine had 32 virtual AMD EPYC cores and other work on them, at load averages of 25 to 60, so wall times
+are upper bounds. The commands ran on JDK 25 from commit `c6d56b6` on; the deployment on several machines ran on JDK 17.
+Only ports and paths were changed.
 
-## The test suite and the demo
+## What was run
 
-All at commit `5d80ccb`, one run each.
-
-| Command | JDK 17 | JDK 25 | JDK 17 on 2 cores |
-| --- | --- | --- | --- |
-| `./mvnw verify -Dmaven.test.failure.ignore=true` | 20 min 45 s | 20 min 40 s | Not run |
-| `./mergeq demo` | Passed in 76 s, with the build | Passed in 50 s | Passed in 62 s |
-
-On each JDK, one of 999 tests failed, and the two in `BazelRecipeIT` were skipped. The failure was
-`CommandBuildExecutorTest.mergeConflictFailsWithoutATarget`, whose expected report lacked `mergeFailure`. Commit `59f5143`
-updates that expectation; this audit did not rerun it.
-
-The slowest classes on JDK 17 were `FaultTestIT` (84 s), `RemoteFaultTest` (68 s), `BatchSubmissionTest` (60 s),
-`RecoveryIT` (53 s) and `ClusterLifecycleIT` (51 s). The modules `coordinator` and `cli` took 12 of the 21 minutes.
-
-## Commands that worked
-
-At commit `6498161` on JDK 17, with `--base-port` added to `cluster up`: the local cluster, the first change on git,
-`submit`, `status`, `list`, `cancel`, `explain`, `logs`, `events`, every control, adding and removing a user, the HTTP API's
-first example, `/metrics`, backup and restore, `cluster init`, `workload generate`, `workload import` and `simulate`.
-
-No relative link or anchor was broken, and the README listed every page.
+| Area | How |
+| --- | --- |
+| Local cluster, client commands, controls, users, an added worker, `replay`, `verify`, workloads, `simulate` | Every example |
+| git | From an existing repository to a landed change; the targets file with CRLF and a byte-order mark; the build script; the Bazel recipe with Bazel 7.7.1, on one passing and one failing change |
+| Several machines | The archive in seven network and mount namespaces, with host names and TLS: start, add a user, replace a coordinator under its old and under a new host name, back up, restore |
+| systemd | `systemd-analyze verify`, `systemctl --root=/ enable`, and each `ExecStart` by hand as its `User`, with `no_new_privs`, a private `/tmp` and read-only `/usr` and `/etc` |
+| Web page, event stream | Chromium on the three views with 19,000 pending changes; `curl -N` and `events --follow` |
+| Reference tables | Routes and parameters against `/openapi.json`, metrics against `/metrics`, fields against generated files and the readers. Only `GET /v1/backup` was missing from its table |
+| Mistakes | About 70 on the command line, 50 over HTTP and 8 in configuration files. None gave a stack trace or status 500 |
+| Upgrade | A simulated cluster with 19,005 pending changes, a git cluster and TLS files, all written by `c6d56b6`, ran under later commits |
+| Benchmarks, `models/check`, `audit/run`, long fault tests | Started, and stopped after 20 s. The short `fault-test random` and `fault-test load` ran to the end and held |
 
 ## Findings
 
 | Finding | Fix |
 | --- | --- |
-| The configuration and deployment pages gave the default of `policy` as "the default policy" | They name `adaptive` |
-| The `verify` and `simulate` examples read workload files that no earlier command created | Each generates its file |
-| CONTRIBUTING.md said that `./mvnw verify` is all that CI runs | It names `models/check` and the skipped Bazel test |
-| The testing page omitted Bash from the suite's requirements | Added |
-| The README says that a change needs about 32 build minutes; `docs/latency.md` measures 40.6 used | Open |
-| `docs/latency.md`: the cluster-against-simulator table has no commit of its own, seed or command for the leader's kill | Open |
-| `docs/web.md`: the estimate errors have no commit | Open |
-| `docs/planner-performance.md`: the measured workloads came from a generator outside the repository, and the profile of the cold round has no command | Open |
-| `docs/planner-performance.md`, `docs/promises.md` and `docs/storage.md` name a commit plus a patch or flag, not one commit | Open |
+| A coordinator could not move to another host name with generated certificates. The authority's key is discarded, and a second authority in `ca.pem` had the same name: handshakes between the old coordinators failed with `Signature does not match`, and the rolling restart took the cluster down | Each authority has a unique name and key identifiers. The deployment page has the steps, which then worked |
+| Python with `VERIFY_X509_STRICT` refused the certificates: `Missing Authority Key Identifier` | The same. `okhttp-tls` cannot write extensions, so Bouncy Castle replaces it, for 8 MB more |
+| A restore did not work under systemd. The units read `/var/lib`, so the coordinators found the old epoch and refused to start | Two documented `mv` commands |
+| The example build script failed a change that deletes a target, against the rule on the targets page | It tests everything for an unknown name. Skipping the name was rejected: a broken Makefile would then pass |
+| Unpacked by root, the archive's systemd units belonged to the builder's user id | Every entry belongs to root |
+| The Bazel example used `/opt/mergeq/bazel`, and the archive had no recipe. It also reused the README's simulated cluster | The archive has `recipes`; the example has `--data-dir` |
+| No page said how to change the build or target command, where to unpack the archive, how to set `URL` and `TOKEN`, or that `curl` needs `ca.pem` | Added |
+| A worker with the wrong `ca.pem` logged only `UNAVAILABLE: io exception` | It logs the root cause |
+| `mergeq help` answered `Did you mean: mergeq cancel?` | A `help` command |
+| `./mergeq` failed in a checkout with a Chinese path under the POSIX locale | It runs Maven in `C.UTF-8` |
+| Chinese text misaligned tables; `--config DIRECTORY` reported `invalid YAML` | Fixed |
+| The two git benchmarks left their clusters running after `SIGTERM`; `tools/simulate-faults` ignored `JAVA_HOME` | Fixed |
+
+## Small and large queues
+
+One cluster at `c6d56b6` with 2,460 final changes. Medians of three commands or five requests; the noise exceeds most differences.
+
+| | 1 pending change | 19,000 pending changes |
+| --- | --- | --- |
+| `status`, `status ID`, `explain`, `list`, `statistics`, `workers`, `controls`, `events`, `budget`, `submit`, `backup` | 0.5 to 1.1 s | 0.5 to 0.9 s |
+| `list --limit 20000` | 0.8 s | 1.3 s |
+| Queue, change, list, statistics, cluster and metrics over HTTP | 9 to 13 ms | 7 to 20 ms |
+| 1,000 events | 29 ms | 33 ms |
+| An explanation; the large one has 434 dependencies | 20 ms | 54 ms |
+| Search | 15 ms | 60 ms |
+| The page: first view, search, a change (one run) | | 0.55 s, 0.36 s, 0.12 s |
+
+The start of the JVM dominates every command.
+
+## Where the test suite's time goes
+
+`./mvnw verify` at `c6d56b6`, on JDK 17 and 2 shared cores, passed in 24 min 4 s: 1,037 tests, of which the two of
+`BazelRecipeIT` were skipped.
+
+| Phase | Seconds |
+| --- | --- |
+| Process tests | 693 |
+| Unit tests | 477 |
+| Compilation with Error Prone | 194 |
+| Spotless | 51 |
+
+The slowest classes were `ClusterLifecycleIT` (109 s), `FaultTestIT` (100 s), `RecoveryIT` (91 s), `GitFaultsIT` (77 s) and
+`BatchSubmissionTest` (57 s). The last spent 56 s retrying a refusal that it expected, and now sends one request.
+
+The other waste was the optimizing compiler, whose work a short JVM does not repay. Each variant ran three times on 2 cores,
+both at once, swapping cores between runs. The figures are user CPU seconds, with wall seconds in parentheses.
+
+| | Default | `-XX:TieredStopAtLevel=1` |
+| --- | --- | --- |
+| Maven: `-pl simulator -am verify -DskipTests` | 184, 220, 159 (103, 185, 124) | 112, 113, 81 (112, 112, 101) |
+| Test JVMs: `core`, `planner`, `simulator`, the HTTP tests and `SimulationTest` | 152, 191, 204 (92, 179, 133) | 77, 100, 122 (89, 98, 141) |
+
+CPU time fell by 45% in both, so both use the flag. Wall time was worse in two of the six pairs, on cores that other work
+shared. The guess that `SimulationTest` would slow down was wrong (37 s against 34 s in the last pair). The cost is that the
+suite never runs code that C2 compiled; the long fault tests and the audit do.
+
+## Left as it is
+
+- `mergeq cluster status` reports the coordinators of other machines as `down`. The deployment page says so.
+- `./mvnw` by itself still fails on a path that the locale cannot encode.
+- A JVM that exits with RocksDB open can crash in a background flush. It was seen once, on `SIGTERM` to the history benchmark's
+  generator, and never in a coordinator.
 
 ## Not checked
 
-- `./mvnw verify` on 2 cores, on an idle machine, or at any commit after `5d80ccb`.
-- Deployment on several machines, systemd, adding a worker and replacing a coordinator.
-- The examples of a targets file, a build script and Bazel; the web page and the event stream.
-- `replay` and `verify` outside the demo, the benchmarks, the long fault runs and `models/check`.
+- The units under a running systemd, so neither `Restart=` nor the stop of a worker's control group.
+- A remote over SSH or HTTPS, a Prometheus server, completion in Zsh, and a JRE without a JDK.

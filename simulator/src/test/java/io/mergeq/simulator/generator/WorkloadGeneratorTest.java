@@ -3,6 +3,7 @@ package io.mergeq.simulator.generator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
@@ -49,6 +50,13 @@ class WorkloadGeneratorTest {
                 .isBetween(0.015, 0.025);
         assertThat(computeMean(changes, change -> change.targets().contains("t0") ? 1 : 0))
                 .isBetween(0.05, 0.07);
+    }
+
+    @Test
+    void peakHasTheDocumentedMeanDependencyCount() {
+        assertThat(Oracle.computeMeanDependencyCount(
+                        WorkloadGenerator.generateWorkload(Profile.PEAK.getDescription(), 1)))
+                .isBetween(12.0, 14.0);
     }
 
     @Test
