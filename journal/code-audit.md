@@ -1,6 +1,6 @@
 # Code audit
 
-A partial audit. Open findings 1 to 3 come from reading, and were not reproduced.
+Faults found by reading the code, and its assumptions about SOFAJRaft, gRPC and RocksDB.
 
 ## Fixed: a submission during the analysis of a direct push
 
@@ -11,6 +11,45 @@ was accepted in between was missing from the union. If it made `z` depend on `x`
 Repeating the whole analysis could starve, because a target command takes longer than the interval between submissions.
 `MainlineInspector.Inspection` therefore caches the git work, and up to 20 attempts repeat only the computation of targets.
 The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnalysis`, which fails with the check disabled.
+
+## Fixed: a changed mode or repository
+
+Reproduced on c6d56b6: after `repository.url` was added to a simulated cluster and removed again, a change with a passed build
+stayed pending. A URL that named an unrelated repository was taken for a rewrite of the mainline.
+
+The mode needs no new stored field: a queue with a mainline commit lands on git, and one that accepted a change without it
+simulates. `ModeCheck` stops a coordinator that disagrees. It tolerates a simulated state during replay, because an existing log
+may record a mainline commit later. A marker in the data directory was rejected: a replaced disk would lose it.
+
+URLs are not compared, because a repository may move and coordinators may reach it by different URLs. `RemoteIdentity` accepts a
+remote that shares history with the recorded tip or has the fence. It therefore accepts another cluster's repository, which has
+a fence too. Only the lander checks: a branch of the wrong repository can still be submitted.
+
+A simulated worker in a git cluster read the head of a mainline check, which has none. It now loses such builds with a message.
+Tests: `ModeCheckTest`, `RepositoryUrlTest`, `SimulatedExecutorTest`.
+
+## Fixed: sizes at the scale target
+
+| Data | Finding | Now |
+| --- | --- | --- |
+| Log entry | A command above 32 MiB failed its whole batch. So did a command just below it, behind a small one | The first gets `request_too_large`; the second gets its own entry |
+| `limits.max_request_bytes` | No upper bound | Capped at 32 MiB. Refusing the file would have broken an upgrade |
+| Build request | It carried the stored analysis of every git change, and could exceed gRPC's 64 MiB | The analysis is removed. Above 8 MiB of dependency payloads the build is not sent, and is preempted after 30 s |
+| `queue.snapshot` | One array and one Protobuf message, so at most 2 GiB, with several copies on the heap | Written and read one change at a time, in the same format |
+| Decoded builds | One object for each mention of a dependency; the planner's 5,000 recent outcomes were also read at once | Ids are interned, and rows are decoded one at a time |
+| Event page | Bounded only by its 10,000 events | Ends after 200,000 targets and dependencies, checked every 100 events |
+| Reports, hook messages, build logs, renewals, intents, mainline targets | Already bounded | |
+
+`SizeLimitTest` reproduced the entry and build request faults. Reporting an oversized build as cancelled at once was rejected,
+because the planner would fund it again in a tight loop; reporting it as lost could count against the change.
+
+The snapshot, decoding and page faults came from a run with one coordinator, a budget of 4,000, and 1,000 pending changes with
+UUIDs on one target, until 6,100 were final. These are single runs on a busy machine, from copies of one data directory:
+
+| | Before | After |
+| --- | --- | --- |
+| Peak resident memory of a restart, with a 2 GiB heap of which about 90 MB stay live | 2.2 GB | 1.1 GB |
+| Largest of three event pages with `limit=10000` | 43 MB | 9 MB |
 
 ## Checked against the source of SOFAJRaft 1.4.1
 
@@ -23,31 +62,66 @@ The regression test is `DirectPushTest.cancelsBuildOfGraphEditAcceptedDuringAnal
 | `getLastLogId(true)` waits for the disk queue | `LogManagerImpl` | Holds |
 | The rollback count includes the iterator's current entry | `IteratorImpl.setErrorAndRollback` | Holds |
 | An append fits in a 64 MiB message | `RaftOptions` | `maxBodySize` is 512 KiB, and an entry has at most 32 MiB |
+| A follower that downloads a snapshot can continue from the log | `LogManagerImpl.setSnapshot` | **Mismatch**, fixed: see below |
+| A heartbeat has an election timeout to be answered | `Replicator.sendEmptyEntries`, `NodeImpl.checkDeadNodes0` | **Mismatch**, fixed: see [CPU starvation](cpu-starvation.md) |
+| A read index needs a commit in the leader's term and a quorum's answers | `NodeImpl.readLeader` | Holds |
+| A single node's read index covers its log after a restart | `NodeImpl.initBallotBox` | Holds: the commit index starts at the last entry |
+| `onLeaderStart` follows every earlier entry | `ConfigurationChangeDone`, `FSMCallerImpl.doCommitted` | Holds: it runs when the term's first entry is applied |
+| Saving and installing a snapshot never overlap | `SnapshotExecutorImpl.doSnapshot`, `registerDownloadingSnapshot` | Holds: the later one gets `EBUSY` |
+| A failed save keeps the log and the node | `onSnapshotSaveDone` | Holds for every code but `EIO` |
+| The log is truncated only after the snapshot is durable | `LocalSnapshotStorage.close` | Holds: a synced rename comes first |
+| A failed download stops the follower only on `EIO` | `CopySession`, `loadDownloadingSnapshot` | Holds; `RequestDispatcher` rewrites the leader's `EIO` |
+| A repeated install request continues the download | `registerDownloadingSnapshot` | Holds for the same snapshot; a newer one cancels it |
+| Truncating a suffix is synced | `RocksDBLogStorage.truncateSuffix` | Holds: it uses the write options of an append |
+| No entry is applied after an error | `FSMCallerImpl.doCommitted` | Holds |
+
+Each snapshot truncates the log up to the previous one. A download that outlasted two snapshots, 60 to 120 s by default, ended
+behind the leader's log and started again. The 2.8 GB history of the scale target takes 112 s at 200 Mbit/s. In
+`SnapshotTransferTest`, a follower with a 2 s download was not ready after 60 s. `SnapshotScheduler` now postpones snapshots while
+a peer requests chunks. SOFAJRaft's reuse of unchanged files was not tried: a compaction can replace those files at any time.
 
 Reading the restart gate, incarnation fencing, storage recovery and the fence push found no safety fault.
 
-## Checked against RocksDB
+## Checked against the source of grpc-java
 
-The history is written without a write-ahead log, so a checkpoint must flush the memtables. The documentation of the Rust
-binding says that `log_size_for_flush` of 0, its default, does so. The Java binding's source was not read.
+The stubs were read at 1.85.1. No source jar of the core or the Netty transport was available, so they were read at commit
+5966d30f15, which is newer.
 
-## Open findings
+| Assumption | Source | Result |
+| --- | --- | --- |
+| Sending buffers without limit, so the sender must bound it | `AbstractStream.isReady` | Holds: worker streams drop messages above 8 MiB, and timeouts end the other streams |
+| A send after the worker's stream has closed does not throw | `ServerCallImpl.isReady`, `ServerCalls` | Holds: the stream is not ready, and it has a cancel handler |
+| A unary response needs a cancel handler too | `ServerCalls` | No: only streams throw. The handlers are harmless |
+| A client's send throws only after its own cancellation | `ClientCallImpl.sendMessageInternal` | Holds; `OrderedCallStream` checks under its lock |
+| Observers are not thread-safe | `StreamObserver` | Each is used on one event loop or under one lock |
+| `resetConnectBackoff` reconnects at once | `ManagedChannelImpl`, `InternalSubchannel`, `PickFirstLoadBalancer` | Holds; the channel stays in `TRANSIENT_FAILURE` until it is ready |
+| A reconnect resolves the host name again | `DnsNameResolver` | Only every 30 s, on top of the JVM's cache. The recovery page now says so |
+| Keepalive ends a dead connection | `KeepAliveManager`, `GrpcUtil` | Holds while a call is active: after 13 s on a client, and 30 s on a server |
+| A download's blocking handler does not delay other calls | `GrpcUtil` | Holds: the default executor is a cached pool |
+| TLS verifies the host name | `ProtocolNegotiators` | Holds |
 
-1. **Changing the mode is not refused.** With `repository.url` added, `GitChange.fromPayload` throws in each landing step that
-   includes a simulated change. With it removed, the recorded mainline commit keeps `VerdictManager` from landing anything.
-2. **A build request has no size limit.** It carries the whole payload of every change in its tree, including the stored
-   analysis (own commits and up to 2,000 graph inputs). At 1,000 dependencies, a mean payload of 66 KiB exceeds the 64 MiB
-   message limit, and `BuildDispatcher` sends the request again after each heartbeat. Workers need only the `GitChange` lines.
-3. **`limits.max_request_bytes` has no upper bound.** Above 32 MiB, a request can exceed the entry limit, which fails every
-   command in its batch. The default is 4 MiB.
-4. **A mirror was not repaired after power loss.** Fixed: see [Repairing a damaged mirror](mirror-repair.md).
+Retries are disabled on every channel, and every unary call has a deadline.
 
-## Duplication
+## Checked against the source of RocksDB 8.8.1
 
-Most of the 40 highest-ranked pairs of similar code match by shape alone, mainly in CLI commands and Protobuf files. These
-have identical lines, and were neither inspected nor changed: `ChangeMapper` with itself and with `ChangeSearchRoutes`,
-`CoordinatorConfig` with itself, `ClusterDefinition` with itself, and `GenerateCommand` with `ImportCommand`, among others.
+| Assumption | Source | Result |
+| --- | --- | --- |
+| A checkpoint holds rows written without a write-ahead log | `rocksjni/checkpoint.cc`, `db_filesnapshot.cc` | Holds: the binding leaves `log_size_for_flush` at 0, which always flushes |
+| A crash during a checkpoint does not block the next | `checkpoint_impl.cc` | Holds: it cleans its `.tmp` directory first |
+| A compaction cannot delete a file before it is linked | `checkpoint_impl.cc` | Holds: deletions are disabled meanwhile |
+| A reversed `deleteRange` is an error | `write_batch.cc` | Neither `EventTable` nor `RaftLogStorage.reset` can reverse it |
+| Closing twice is safe, but closing during a read is not | `RocksDB.close`, `AbstractRocksIterator` | Holds: `HistoryStore` closes under its write lock, and no iterator outlives its call |
+| A checkpoint always succeeds on a healthy disk | `HISTORY.md` | A later release fixes the copying of a manifest that does not exist. Here that fails one snapshot or backup |
 
-## Not checked
+## Design
 
-The documentation of gRPC and git; snapshot transfer; merging; the tables of `coordinator.storage`; dead code and names.
+`RaftLog` also assembled the node, which `RaftLogFactory` now does. Three copies of `fsync` became `FileSync`. `MonotonicTime`,
+`CoordinatorConfig.withLimits` and `Credentials.isPeerToken` had no caller in the product. The identical lines that remain in
+`CoordinatorConfig` and `ClusterDefinition` are copy methods of records.
+
+## Known weaknesses
+
+- Pending changes are limited in number but not in bytes. Several hundred submissions of 4 MiB would fill the default heap.
+- Rebuilding the planner decodes every build of 5,000 outcomes. `cluster up` still took 20 s on the history described above.
+- A request of 30 MiB was accepted by three coordinators on a busy machine, but was followed by an election.
+- Two running workers with one name are accepted without a warning.
