@@ -118,3 +118,20 @@ to 210 were run too: 28.9 for 74.0. The median of all twenty is 29.2. The policy
 right path became likely only after a conflict among those dependencies was found late. With ten times the changes, nearly
 every change has such an ancestor. Doubling the value of hedges (56.9), funding 30 times less likely paths (56.2) and less
 trust in slack (55.4) made no clear difference.
+
+## Later attempts on the tail
+
+`peak` seeds 1 to 8 at commit `6edcea2`, whose p99 is 52.3. Two figures are two strengths of one idea. None was kept.
+
+| Idea | p99 |
+| --- | --- |
+| Allow a higher risk of false rejection for a head that is already late | 52.4 |
+| Value a build for what it reveals about conflicts among its dependencies | 54.2, 55.0 |
+| Value a build for what it reveals about suspects | 54.0, 54.6 |
+| Prefer the path that lands only trusted dependencies | 54.9, 52.9 |
+| A second, steeper step in the tail cost | 52.7, 52.6 |
+| Twice the value for hedges | 53.0 |
+| Half as much weight again on suspicion | 53.1 |
+| Protect nearly finished builds from preemption | 52.3 |
+
+A regression on 264 runs, with 64 terms perturbed at random, found no effect beyond the noise.

@@ -18,7 +18,7 @@ Three alternating runs on an idle machine; median and range.
 | `best-first`, 300 heads | 0.39 (0.37 to 0.46) | 0.29 (0.29 to 0.31) |
 | `best-first`, 3,000 heads | 5.3 (5.2 to 6.5) | 4.0 (3.3 to 4.9) |
 
-`adaptive` still misses both.
+`adaptive` still missed both, which led to the later sections.
 
 ## Each change
 
@@ -58,11 +58,27 @@ Three more changes are outside that benchmark:
 - **Refilling after lost builds.** The first refill benchmark reported each build as lost. Every head soon had 32 lost
   builds, and choosing which workers to avoid took 45% of the time. The benchmark now cancels builds, as refutation does.
 
-## Not tried
+## Fewer instructions and cache misses per head
 
-The remaining profile is flat, and a head costs 1.7 times as much at 3,000 heads as at 300, which suggests cache misses.
-The next step is to keep the per-head values in primitive arrays indexed by head, and to reuse streams. That rewrites most
-of the policy, to speed up a round that runs only when a planner is new.
+After those changes a head cost 1.7 times as much at 3,000 heads as at 300: about 30 cache misses, each of which waits for the
+one before. The changes below alter rounding, so the check was latency instead of identical output. The p99 went from 53.0 to
+52.3 minutes on `peak` seeds 1 to 8, and from 56.1 to 56.3 on `scale-10x` seeds 1 to 4.
+
+The variants ran interleaved on a busy machine. Each row adds to the row above, and gives the median time relative to c6d56b6.
+
+| Change | 300 heads | 3,000 heads |
+| --- | --- | --- |
+| Factors ordered through packed keys, and deviations in a leftist heap | 1.00 | 1.00 |
+| No drift check for a head that was never evaluated | 0.94 | 0.92 |
+| A head's conflicts adjacent in memory | 1.00 | 0.92 |
+| Independent dependencies skip the grouping state; `exp` in place of `pow` | 0.88 | 0.89 |
+| The forward pass skips dependencies that block nothing; a geometric tail | 0.75 | 0.79 |
+| Primitive priorities in the candidate heap, fewer logarithms, cached terms and plain comparisons, measured together | 0.72 | 0.74 |
+| Fewer objects per head: 484 KB allocated instead of 599 KB | 0.66 | 0.75 |
+
+No gain came from integer heap handles or cached exposures (8516530), an identity or open-addressing map from beliefs to
+heads, or an unrolled backward pass. Huge pages and the serial collector changed little. Moving work into the planner's
+constructor would have met the target without making anything faster, because the benchmark does not time the constructor.
 
 ## Sweeps of a long queue
 
