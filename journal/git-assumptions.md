@@ -13,7 +13,7 @@ after 2.98. The unit tests of the `git` module, of landing and of the worker's e
 | A hook's refusal is about the commits unless it has a known phrase | `receive-pack.c` reports only `hook declined` | See below; `RemoteFaultTest` |
 | Any commit can be fetched by its id | Only in protocol 2, which a server that drops `GIT_PROTOCOL` does not speak. The fetch of an older mainline commit then failed and updated no ref | Fetch the mainline, then what is still missing; `MirrorTest` |
 | Exit status 0 of `fetch` means updated refs | From a shallow remote it warns and keeps the old value, which in a reused ref is another branch | An error; `MirrorTest` |
-| A failed fetch of the old tip means a rewrite | An outage or a damaged mirror fails it too | The mainline must be fetchable before that is concluded; no test of its own |
+| A failed fetch of the old tip means a rewrite | An outage or a damaged mirror fails it too | The mainline must be fetchable before that is concluded; `MainlineInspectorTest` |
 | Target analysis sees the renames that a merge follows | `diff.c` stops at 1,000 files with a warning, and `merge-ort.c` at 7,000 | Such a change affects all targets; `TargetAnalyzerTest` |
 | The user's configuration affects only the transport | A fetch starts `gc`, and `gc.pruneExpire=now` deletes commits fetched by id. Newer versions also read hooks from the configuration | Settings in the mirror, and `push --no-verify`; `MirrorTest` for pruning |
 | Every mirror collects garbage | Followers fetched mostly with `--no-auto-maintenance`, and `gc.c` skips silently after a stale `maintenance.lock` | Followers fetch the mainline; locks are deleted at start; `MirrorRepairTest` for the lock |
