@@ -1,0 +1,158 @@
+package io.mergeq.core;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+
+/**
+ * Applies a seeded command stream, with a repository for odd seeds, and describes every transition and state as text. It
+ * uses only the public API, so it also runs against the jar of another release: see journal/code-audit.md.
+ */
+final class RandomReplay {
+    private static final int STEP_COUNT = 500;
+
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueView queue = machine.getView();
+    private final SplittableRandom random;
+    private final Consumer<String> output;
+    private QueueStateMachine restoredMachine = new QueueStateMachine(history);
+
+    private RandomReplay(long seed, Consumer<String> output) {
+        this.random = new SplittableRandom(seed);
+        this.output = output;
+    }
+
+    /** Prints the text of one seed, or with two arguments the checksum of that half-open range of seeds. */
+    public static void main(String[] arguments) {
+        long firstSeed = Long.parseLong(arguments[0]);
+        if (arguments.length == 1) {
+            replaySeed(firstSeed, System.out::println);
+        } else {
+            System.out.println(computeChecksum(firstSeed, Long.parseLong(arguments[1])));
+        }
+    }
+
+    static long computeChecksum(long firstSeed, long endSeed) {
+        CRC32 checksum = new CRC32();
+        for (long seed = firstSeed; seed < endSeed; seed++) {
+            replaySeed(seed, text -> checksum.update(text.getBytes(StandardCharsets.UTF_8)));
+        }
+        return checksum.getValue();
+    }
+
+    private static void replaySeed(long seed, Consumer<String> output) {
+        new RandomReplay(seed, output).runSteps(seed % 2 == 1);
+    }
+
+    private void runSteps(boolean hasRepository) {
+        RandomCommands commands = new RandomCommands(random, queue);
+        applyCommand(new Command.InitializeQueue(20));
+        for (String name : List.of("first", "second")) {
+            applyCommand(new Command.OpenSession(new SessionId(name), name, 8));
+        }
+        if (hasRepository) {
+            applyCommand(generateDirectPush());
+        }
+        int pushInterval = random.nextInt(10, 200);
+        int restoreInterval = random.nextInt(1, 100);
+        for (int step = 1; step <= STEP_COUNT; step++) {
+            applyCommand(commands.generateCommand());
+            if (random.nextInt(25) == 0) {
+                chooseChanges(1).forEach(this::repeatBuild);
+            }
+            if (hasRepository && random.nextInt(8) == 0) {
+                applyCommand(generateLandingStep());
+            }
+            if (hasRepository && random.nextInt(pushInterval) == 0) {
+                applyCommand(generateDirectPush());
+            }
+            if (step % restoreInterval == 0) {
+                restoredMachine = QueueStateMachine.restoreSnapshot(restoredMachine.createSnapshot(), history);
+            }
+            if (step % 20 == 0) {
+                describeState(machine.createSnapshot());
+                describeState(restoredMachine.createSnapshot());
+            }
+        }
+    }
+
+    /** Reaches the limits on failed and lost builds, which independent commands rarely do. */
+    private void repeatBuild(ChangeId head) {
+        BuildReport report = switch (random.nextInt(6)) {
+            case 0, 1 -> BuildReport.of(BuildResult.LOST);
+            case 2 ->
+                new BuildReport(BuildResult.FAILED, List.of(), "", new MergeFailure(head, FailureReason.EMPTY_DIFF));
+            default -> new BuildReport(BuildResult.FAILED, List.of("t" + random.nextInt(4)), "");
+        };
+        for (int count = random.nextInt(1, 14); count > 0; count--) {
+            Runnable completion = startBuild(head, BuildKind.SPECULATIVE, report);
+            // A loss counts only if another build completes meanwhile.
+            chooseChanges(1)
+                    .forEach(other -> startBuild(other, BuildKind.PROBE, BuildReport.of(BuildResult.PASSED))
+                            .run());
+            completion.run();
+        }
+    }
+
+    /** Funds a build, and returns the action that finishes it with {@code report}. */
+    private Runnable startBuild(ChangeId head, BuildKind kind, BuildReport report) {
+        List<QueueEvent> events = applyCommand(new Command.FundBuild(head, kind, List.of()));
+        return !events.isEmpty() && events.get(0) instanceof QueueEvent.BuildFunded funded
+                ? () -> applyCommand(new Command.FinishBuild(
+                        funded.build().id(), funded.build().session(), report))
+                : () -> {};
+    }
+
+    private Command generateLandingStep() {
+        if (queue.getMainline().getIntent() != null) {
+            return random.nextInt(5) == 0
+                    ? new MainlineCommand.AbandonLanding("intent", "reason")
+                    : new MainlineCommand.CompleteLanding("intent");
+        }
+        Stream<ChangeId> ids =
+                VerdictRules.findLandableChanges(queue, 10).stream().map(PendingChange::getId);
+        return new MainlineCommand.BeginLanding(
+                new LandingIntent("intent", queue.getMainline().getCommit(), "", 0, createMembers(ids)));
+    }
+
+    private Command generateDirectPush() {
+        MainlineUpdate update = new MainlineUpdate(
+                queue.getMainline().getCommit(),
+                "push" + queue.getTimeMs(),
+                random.nextInt(4) == 0,
+                List.of("t" + random.nextInt(7)),
+                random.nextInt(5) == 0,
+                createMembers(chooseChanges(random.nextInt(3)).stream()),
+                chooseChanges(random.nextInt(4) / 3));
+        return new MainlineCommand.UpdateMainline(update, queue.getNextSequence());
+    }
+
+    private static List<LandingIntent.Member> createMembers(Stream<ChangeId> ids) {
+        return ids.map(id -> new LandingIntent.Member(id, "commit-" + id)).toList();
+    }
+
+    private List<ChangeId> chooseChanges(int maxCount) {
+        List<PendingChange> changes = List.copyOf(queue.getPendingAndHeldChanges());
+        return Stream.generate(() -> changes.get(random.nextInt(changes.size())).getId())
+                .limit(Math.min(maxCount, changes.size()))
+                .toList();
+    }
+
+    private List<QueueEvent> applyCommand(Command command) {
+        Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
+        output.accept(command + " " + transition);
+        if (!restoredMachine.applyCommand(transition.timeMs(), command).equals(transition)) {
+            throw new AssertionError("the restored state machine diverges at " + command);
+        }
+        return transition.events();
+    }
+
+    /** Omits the final counts, whose iteration order differs between processes. */
+    private void describeState(QueueSnapshot snapshot) {
+        output.accept(snapshot.changes() + " " + snapshot.orphanedBuilds() + " " + snapshot.mainline());
+    }
+}
