@@ -62,6 +62,7 @@ final class PlannerReplica {
         addUpdate(new Update(0, () -> {
             queue.restoreSnapshot(snapshot);
             planner.rebuildPlanner();
+            requestRound();
         }));
     }
 
@@ -81,7 +82,13 @@ final class PlannerReplica {
 
     private void observeTransition(Transition transition) {
         planner.observeTransition(transition);
-        if (planning != null && !transition.events().isEmpty()) {
+        if (!transition.events().isEmpty()) {
+            requestRound();
+        }
+    }
+
+    private void requestRound() {
+        if (planning != null) {
             planning.requestRound();
         }
     }

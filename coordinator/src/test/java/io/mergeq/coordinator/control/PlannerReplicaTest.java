@@ -77,6 +77,22 @@ class PlannerReplicaTest {
         assertThat(proposed).containsExactly(createFunding("a"));
     }
 
+    @Test
+    void plansARoundAfterItSkipsItsBacklog() {
+        List<Command> proposed = new ArrayList<>();
+        applyCommands(1, new Command.InitializeQueue(1), new Command.OpenSession(SESSION, "worker", 1));
+        var unused = replica.startPlanning(new QueueClock(plannerLoop, () -> Instant.EPOCH), round -> {
+            proposed.addAll(round);
+            return new CompletableFuture<>();
+        });
+        plannerLoop.advanceTime(1_000);
+
+        applyCommands(PlannerReplica.MAX_BACKLOG_BYTES + 1, createSubmission("a"), createSubmission("b"));
+        plannerLoop.advanceTime(1_000);
+
+        assertThat(proposed).containsExactly(createFunding("a"));
+    }
+
     private void applyCommands(int entryBytes, Command... commands) {
         for (Command command : commands) {
             LogEntry entry = new LogEntry(0, List.of(command));
