@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -56,11 +57,16 @@ final class FailoverTransport {
                 }
                 URI coordinator = coordinators.get(index);
                 try {
-                    T response = transport
-                            .sendRequest(coordinator, request, attemptTimeout.plus(request.serverWait()))
-                            .parseBody(responseType);
+                    Optional<T> response = sendAttempt(coordinator, request, attemptTimeout, responseType);
+                    while (response.isEmpty()) {
+                        // Work in progress postpones the retry timeout only until the first error.
+                        if (errors.isEmpty()) {
+                            startNanos = System.nanoTime();
+                        }
+                        response = sendAttempt(coordinator, request, attemptTimeout, responseType);
+                    }
                     preferredIndex = index;
-                    return response;
+                    return response.get();
                 } catch (ApiException e) {
                     if (!e.getCode().isRetryable() && e.getCode() != ErrorCode.INTERNAL) {
                         preferredIndex = index;
@@ -90,6 +96,21 @@ final class FailoverTransport {
                 throw combineErrors(errors);
             }
             sleepWithJitter(backoffMs);
+        }
+    }
+
+    /** Returns empty if {@code coordinator} is still working on {@code request}. */
+    private <T> Optional<T> sendAttempt(URI coordinator, ApiRequest request, Duration timeout, Class<T> responseType)
+            throws IOException {
+        try {
+            return Optional.of(transport
+                    .sendRequest(coordinator, request, timeout.plus(request.serverWait()))
+                    .parseBody(responseType));
+        } catch (ApiException e) {
+            if (e.getCode() == ErrorCode.IN_PROGRESS) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 

@@ -77,15 +77,7 @@ public final class QueueClient {
     public SubmitResponse submitBranch(BranchSubmitRequest branch) {
         ApiRequest request = new ApiRequest(
                 "POST", "/v1/branch-submissions", branch, Duration.ofMillis(ApiLimits.BRANCH_SUBMISSION_WAIT_MS));
-        while (true) {
-            try {
-                return transport.sendRequest(request, SubmitResponse.class);
-            } catch (ApiException e) {
-                if (e.getCode() != ErrorCode.IN_PROGRESS) {
-                    throw e;
-                }
-            }
-        }
+        return transport.sendRequest(request, SubmitResponse.class);
     }
 
     public ChangeDetail getChange(String id) {

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +37,12 @@ class FailoverTransportTest {
 
     private final List<Closeable> servers = new ArrayList<>();
     private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+
+    private record Reply(int status, String body) {
+        static Reply forError(ErrorCode code) {
+            return new Reply(code.getHttpStatus(), ApiJson.formatJson(new ApiException(code, code.name()).getError()));
+        }
+    }
 
     @AfterEach
     void closeServers() throws IOException {
@@ -126,6 +134,28 @@ class FailoverTransportTest {
     }
 
     @Test
+    void waitsBeyondRetryTimeoutForWorkInProgress() throws IOException {
+        URI url = startServer(
+                index -> index < 3 ? Reply.forError(ErrorCode.IN_PROGRESS) : new Reply(200, SUCCESS_BODY),
+                Duration.ZERO);
+
+        assertThat(createTransport(Duration.ZERO, url)
+                        .sendRequest(REQUEST, SubmitResponse.class)
+                        .id())
+                .isEqualTo("a");
+    }
+
+    @Test
+    @Timeout(30)
+    void reportsErrorThatFollowsEveryPeriodOfWork() throws IOException {
+        URI url = startServer(
+                index -> Reply.forError(index % 2 == 0 ? ErrorCode.IN_PROGRESS : ErrorCode.UNAVAILABLE), Duration.ZERO);
+
+        assertThatThrownBy(() -> createTransport(Duration.ofSeconds(2), url).sendRequest(REQUEST, SubmitResponse.class))
+                .hasMessageContaining("UNAVAILABLE");
+    }
+
+    @Test
     void keepsThePathOfACoordinatorUrl() throws IOException {
         URI url = startServer(200, SUCCESS_BODY, Duration.ZERO).resolve("/queue");
 
@@ -154,21 +184,24 @@ class FailoverTransportTest {
     }
 
     private URI startFailingServer(ErrorCode code) throws IOException {
-        return startServer(
-                code.getHttpStatus(),
-                ApiJson.formatJson(new ApiException(code, code.name()).getError()),
-                Duration.ZERO);
+        return startServer(index -> Reply.forError(code), Duration.ZERO);
     }
 
     private URI startServer(int status, String body, Duration delay) throws IOException {
+        return startServer(index -> new Reply(status, body), delay);
+    }
+
+    private URI startServer(IntFunction<Reply> repliesByIndex, Duration delay) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
                 requestedPaths.add(exchange.getRequestURI().getPath());
                 exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
                 Thread.sleep(delay.toMillis());
-                exchange.sendResponseHeaders(status, 0);
-                exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+                Reply reply = repliesByIndex.apply(requestCount.getAndIncrement());
+                exchange.sendResponseHeaders(reply.status(), 0);
+                exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
