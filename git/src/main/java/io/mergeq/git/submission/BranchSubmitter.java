@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.BranchSubmission;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
@@ -28,6 +29,8 @@ import java.util.stream.Stream;
 public final class BranchSubmitter {
     private static final int MAX_ANALYSES = 5;
     private static final int MAX_COMMANDS_PER_ANALYSIS = 200;
+    private static final int MAX_MAINLINE_POLLS = 600;
+    private static final Duration MAINLINE_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MIN_PIN_LIFETIME = Duration.ofMinutes(10);
 
     private final Mirror mirror;
@@ -91,7 +94,7 @@ public final class BranchSubmitter {
      */
     public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
         for (int count = 0; count < MAX_ANALYSES; count++) {
-            UndecidedChanges state = queue.readUndecidedChanges();
+            UndecidedChanges state = awaitRecordedMainline();
             Optional<Submission> existing = findSubmission(request.id(), state);
             if (existing.isPresent()) {
                 return existing.get().contentDigest().equals(request.computeDigest())
@@ -108,6 +111,20 @@ public final class BranchSubmitter {
         return new SubmissionResult.Rejected(new Rejection(
                 Rejection.Reason.STALE_ANALYSIS,
                 "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses"));
+    }
+
+    /** Reads the queue. A new cluster has no mainline until the leader has cloned the remote. */
+    private UndecidedChanges awaitRecordedMainline() throws IOException {
+        UndecidedChanges state = queue.readUndecidedChanges();
+        if (state.mainlineCommit() == null) {
+            // This clone takes about as long as the leader's, and names the cause if the remote is unavailable.
+            mirror.fetchMainline();
+        }
+        for (int count = 0; state.mainlineCommit() == null && count < MAX_MAINLINE_POLLS; count++) {
+            Uninterruptibles.sleepUninterruptibly(MAINLINE_POLL_INTERVAL);
+            state = queue.readUndecidedChanges();
+        }
+        return state;
     }
 
     private Optional<Submission> findSubmission(ChangeId id, UndecidedChanges state) {
@@ -187,7 +204,7 @@ public final class BranchSubmitter {
 
     private static String requireMainline(UndecidedChanges state) throws IOException {
         if (state.mainlineCommit() == null) {
-            throw new IOException("the leader has not read the mainline yet");
+            throw new IOException("the leader has not cloned it yet");
         }
         return state.mainlineCommit();
     }

@@ -20,6 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +165,18 @@ class BranchSubmissionTest {
                         .isInstanceOf(InvalidBranchException.class)
                         .hasMessageContaining(message));
         assertThat(queue.readUndecidedChanges().nextSequence()).isZero();
+    }
+
+    @Test
+    void waitsUntilLeaderHasClonedRemote(@TempDir Path directory) throws Exception {
+        remote.createBranch("a", Map.of("a", "1"));
+        TestQueue newQueue = new TestQueue(directory, remote);
+        FutureTask<AcceptedBranch> submission = new FutureTask<>(() -> newQueue.submitBranch("a"));
+        new Thread(submission).start();
+        assertThatThrownBy(() -> submission.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        newQueue.pushToMainline(Map.of("b", "1"));
+
+        assertThat(submission.get().getId()).isEqualTo(new ChangeId("a"));
     }
 
     @Test

@@ -60,11 +60,16 @@ final class TestQueue implements SubmissionQueue {
     private final Map<String, LandingIntent> intentsByTip = new ConcurrentHashMap<>();
 
     TestQueue(Path directory) throws IOException {
+        this(directory, new TestRemote(directory));
+        observeMainline(List.of());
+    }
+
+    /** Creates a queue whose leader has not read the mainline of {@code remote} yet. */
+    TestQueue(Path directory, TestRemote remote) throws IOException {
         this.directory = directory;
-        remote = new TestRemote(directory);
+        this.remote = remote;
         mirror = Mirror.open(directory.resolve("leader"), remote.getUrl());
         submitter = createSubmitter("follower");
-        observeMainline(List.of());
     }
 
     /** Returns the submitter of another coordinator, with an empty mirror. */
