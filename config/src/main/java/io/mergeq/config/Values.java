@@ -11,6 +11,8 @@ public final class Values {
     private static final Pattern COUNT = Pattern.compile("\\d{1,9}");
     private static final Pattern DURATION = Pattern.compile("([1-9]\\d{0,8})(ms|s|m|h)");
     private static final Pattern GIT_URL = Pattern.compile("[^/]+:");
+    private static final Pattern MALFORMED_HTTP_URL =
+            Pattern.compile("https?://(?!([^/?#@\\s]*@)?(\\[[^]]+]|[^/?#@\\s:]+)(:\\d*)?(/|$))");
 
     private Values() {}
 
@@ -50,6 +52,11 @@ public final class Values {
     public static String parseRepositoryUrl(String text, Path directory) {
         if (text.isBlank() || text.startsWith("-")) {
             throw new IllegalArgumentException("must be a git URL or a path, but was '" + text + "'");
+        }
+        // Git would repeat parts of such a URL's password in its errors.
+        if (MALFORMED_HTTP_URL.matcher(text).lookingAt()) {
+            throw new IllegalArgumentException("must have the form http[s]://[USER:PASSWORD@]HOST[:PORT]/PATH;"
+                    + " percent-encode spaces and the characters /?#@ in USER and PASSWORD");
         }
         return GIT_URL.matcher(text).lookingAt()
                 ? text

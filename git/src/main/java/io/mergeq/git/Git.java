@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 public final class Git {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
     private static final Pattern VERSION = Pattern.compile("(\\d+)\\.(\\d+)");
-    private static final Pattern URL_CREDENTIALS = Pattern.compile("://[^/\\s]*@");
+    private static final Pattern URL_CREDENTIALS = Pattern.compile("://([^/\\s]*|[^/\\s:@]*:\\S*)@");
 
     /** The inherited variables that say how to reach a remote. Every other {@code GIT_} variable is removed. */
     private static final Pattern TRANSPORT_VARIABLE = Pattern.compile("GIT_(SSH|SSL|PROXY|HTTP|ASKPASS|CONFIG_).*");

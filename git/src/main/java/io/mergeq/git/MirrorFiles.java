@@ -52,16 +52,14 @@ final class MirrorFiles {
             remote = never
             [advice]
             fetchShowForcedUpdates = false
-            [remote "mergeq"]
-            tagOpt = --no-tags
-            url =\s""";
+            """;
 
     private final Path directory;
-    private final String remoteUrl;
+    private final RemoteSettings remote;
 
     MirrorFiles(Path directory, String remoteUrl) {
         this.directory = directory;
-        this.remoteUrl = remoteUrl;
+        this.remote = RemoteSettings.fromUrl(remoteUrl);
     }
 
     ObjectFiles getObjects() {
@@ -73,12 +71,11 @@ final class MirrorFiles {
         Files.createDirectories(directory.resolve("objects"));
         Files.createDirectories(directory.resolve("refs"));
         Files.createDirectories(directory.resolve(MAINLINE_REFLOG).getParent());
-        // The configuration holds remoteUrl, which may hold credentials.
+        // The directory may hold credentials.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        String quotedUrl =
-                '"' + remoteUrl.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
-        writeIfDifferent("config", CONFIG + quotedUrl + "\n");
-        // Version 0.1.0 stored remoteUrl in this file.
+        writeIfDifferent("config", CONFIG + remote.config());
+        writeIfDifferent(RemoteSettings.CREDENTIALS_FILE, remote.credentials());
+        // Version 0.1.0 stored the remote's URL in this file.
         Files.deleteIfExists(directory.resolve("mergeq.config"));
         // This branch never exists, so git finds no attributes or mailmap in HEAD.
         writeIfDifferent("HEAD", "ref: refs/heads/unborn\n");

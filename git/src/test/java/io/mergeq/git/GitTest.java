@@ -10,6 +10,8 @@ import java.time.Duration;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GitTest {
     @TempDir
@@ -29,10 +31,12 @@ class GitTest {
                         .isEmpty());
     }
 
-    @Test
-    void errorsHoldNoCredentials() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"ada:p@ssword", "ada:12/password", "password"})
+    void errorsHoldNoCredentials(String credentials) throws IOException {
         Git git = Mirror.open(directory, "/unused").getGit();
-        assertThatThrownBy(() -> git.runCommand("check-ref-format", "--branch", "https://ada:p@ssword@host/repository"))
+        assertThatThrownBy(() ->
+                        git.runCommand("check-ref-format", "--branch", "https://" + credentials + "@host/repository"))
                 .hasMessageContaining("https://***@host/repository")
                 .hasMessageNotContaining("ssword");
     }

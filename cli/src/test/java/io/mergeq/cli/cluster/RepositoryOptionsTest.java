@@ -70,6 +70,17 @@ class RepositoryOptionsTest {
                 .contains(expectedError);
     }
 
+    @ParameterizedTest
+    @CsvSource({"secret/1", "secret 1", "1@secret", "secret#1", "secret?1"})
+    void refusesUnencodedPasswordWithoutRepeatingIt(String password) {
+        CommandResult result =
+                runInit("--repository=https://ada:" + password + "@git.invalid/a", "--build-command=true");
+
+        assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains("percent-encode")
+                .doesNotContain("secret");
+    }
+
     private CommandResult runInit(String... options) {
         return InProcessCommands.runCommand(
                 Stream.concat(Stream.of("cluster", "init", "--data-dir=" + directory, "127.0.0.1"), Stream.of(options))
