@@ -41,6 +41,15 @@ the maximum in all three published runs, but I did not time single transitions. 
 `baseline`, with `best-first`, had lower tails in the one run that it completed. It landed a quarter as many changes in the
 sample, and it stalled for many seconds at the start of every run.
 
+## Cascades, the planner's thread and the collector
+Commits 3939f93 to 832a8d7 shorten a cascade, move the planner and the history's writes off the state thread, and change the
+collector. Together, `cluster-load --warmup 45 --duration 25`, seeds 101 to 103, alternately on an idle 32-core machine:
+
+| Commit | Acknowledgement p99 (ms) | Result to landed p99 (ms) | Leader's state thread | Leader's cores | Leader's resident memory (MiB) |
+| --- | --- | --- | --- | --- | --- |
+| c6d56b6 | 21.8, 50.3, 30.5 | 60, 79, 69 | 39 to 44% | 1.8 to 2.0 | 865 to 1,040 |
+| 006316f | 12.8, 13.8, 12.0 | 27, 28, 21 | 21% | 2.2 to 2.4 | 1,424 to 1,479 |
+
 ## Saturation
 400 submissions a second are sustained and 800 are not. The bottleneck is the leader's state thread, 97% busy at 800: planning
 rounds take 53% of it, the planner's observation of transitions 15%, sending starts 15% and the state machine 10%. Two things
