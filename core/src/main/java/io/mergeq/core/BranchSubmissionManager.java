@@ -44,7 +44,7 @@ final class BranchSubmissionManager {
 
     private @Nullable PendingChange findSupersededChange(BranchSubmission branch) throws CommandRejectedException {
         ChangeId id = branch.supersedes();
-        Submission earlier = id == null ? null : state.pendingSubmissions.get(id);
+        Submission earlier = id == null ? null : state.getPendingSubmissions().get(id);
         if (earlier == null) {
             return null;
         }

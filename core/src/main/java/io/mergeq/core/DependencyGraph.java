@@ -19,6 +19,12 @@ final class DependencyGraph {
     private final Map<ChangeId, PendingChange> changes = new LinkedHashMap<>();
     private final Map<String, List<PendingChange>> changesByTarget = new HashMap<>();
 
+    private long edgeCount;
+
+    long estimateIndexBytes() {
+        return (long) HeapSizes.INDEXED_TARGET_BYTES * changesByTarget.size() + HeapSizes.EDGE_BYTES * edgeCount;
+    }
+
     Collection<PendingChange> getChanges() {
         return Collections.unmodifiableCollection(changes.values());
     }
@@ -33,6 +39,7 @@ final class DependencyGraph {
         ChangeSpec spec = change.getSpec();
         change.dependencies.addAll(findConflicts(spec));
         change.dependencies.sort(PendingChange.QUEUE_ORDER);
+        edgeCount += change.dependencies.size();
         for (PendingChange dependency : change.dependencies) {
             dependency.dependents.add(change);
         }
@@ -68,6 +75,7 @@ final class DependencyGraph {
                 dependent.pendingParent = null;
             }
         }
+        edgeCount -= change.dependencies.size() + change.dependents.size();
         change.dependencies.clear();
         change.dependents.clear();
         change.pendingParent = null;

@@ -66,9 +66,9 @@ final class HoldManager {
             holdChange(change, HoldReason.GRAPH_EXTENDED);
         }
         change.widenTargets();
-        state.pendingSubmissions.computeIfPresent(
-                change.getId(),
-                (id, old) -> new Submission(change.getSpec(), old.payload(), old.submitter(), old.contentDigest()));
+        Submission old = state.removePendingSubmission(change.getId());
+        state.addPendingSubmission(
+                new Submission(change.getSpec(), old.payload(), old.submitter(), old.contentDigest()));
     }
 
     boolean hasHeldParent(PendingChange change) {

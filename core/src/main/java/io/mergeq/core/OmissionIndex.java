@@ -57,7 +57,6 @@ final class OmissionIndex {
      * new target. The caller must record those contradictions.
      */
     Collection<PendingChange> pollContradictedHeads(PendingChange change) {
-
         Set<PendingChange> result = new TreeSet<>(PendingChange.QUEUE_ORDER);
         result.addAll(change.omittingDependents);
         if (change.getSpec().affectsAllTargets()) {

@@ -5,12 +5,14 @@ import static io.mergeq.core.Rejection.Reason.UNKNOWN_CHANGE;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ final class QueueState implements QueueView {
     final DependencyGraph graph = new DependencyGraph();
     final SlotLedger ledger = new SlotLedger();
     final MainlineState mainline = new MainlineState();
-    final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
+
     final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
     final ChangeHistory history;
 
@@ -28,6 +30,9 @@ final class QueueState implements QueueView {
 
     /** The events of the command being applied. */
     final List<QueueEvent> events = new ArrayList<>();
+
+    private final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
+    private long pendingSubmissionBytes;
 
     ControlLog controlLog = ControlLog.EMPTY;
     boolean initialized;
@@ -97,6 +102,26 @@ final class QueueState implements QueueView {
     public @Nullable PendingChange findUndecidedChange(ChangeId id) {
         PendingChange change = graph.findChange(id);
         return change != null ? change : mainline.heldChanges.get(id);
+    }
+
+    @Override
+    public long estimatePendingBytes() {
+        return pendingSubmissionBytes + graph.estimateIndexBytes();
+    }
+
+    void addPendingSubmission(Submission submission) {
+        pendingSubmissions.put(submission.spec().id(), submission);
+        pendingSubmissionBytes += HeapSizes.estimateBytes(submission);
+    }
+
+    Submission removePendingSubmission(ChangeId id) {
+        Submission submission = Objects.requireNonNull(pendingSubmissions.remove(id));
+        pendingSubmissionBytes -= HeapSizes.estimateBytes(submission);
+        return submission;
+    }
+
+    Map<ChangeId, Submission> getPendingSubmissions() {
+        return Collections.unmodifiableMap(pendingSubmissions);
     }
 
     @Nullable

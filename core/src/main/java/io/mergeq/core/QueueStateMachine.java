@@ -57,7 +57,7 @@ public final class QueueStateMachine implements SubmissionView {
     @Override
     public UndecidedChanges getUndecidedChanges() {
         return new UndecidedChanges(
-                List.copyOf(state.pendingSubmissions.values()),
+                List.copyOf(state.getPendingSubmissions().values()),
                 state.nextSequence,
                 state.getMainline().getCommit(),
                 state.timeMs);

@@ -36,6 +36,9 @@ public interface QueueView {
 
     MainlineView getMainline();
 
+    /** Returns the heap that a coordinator needs for the pending and held changes, without their builds. */
+    long estimatePendingBytes();
+
     /** Returns the change {@code id} if it is pending or held. */
     @Nullable
     PendingChange findUndecidedChange(ChangeId id);

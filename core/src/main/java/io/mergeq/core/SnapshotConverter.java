@@ -15,7 +15,7 @@ final class SnapshotConverter {
     static QueueSnapshot createSnapshot(QueueState state) {
         List<QueueSnapshot.Change> changes = state.getPendingAndHeldChanges().stream()
                 .map(change -> new QueueSnapshot.Change(
-                        Objects.requireNonNull(state.pendingSubmissions.get(change.getId())),
+                        Objects.requireNonNull(state.getPendingSubmissions().get(change.getId())),
                         change.getSequence(),
                         change.getAcceptedAtMs(),
                         change.urgent,
@@ -91,7 +91,7 @@ final class SnapshotConverter {
             change.resolved = true;
             state.mainline.heldChanges.put(change.getId(), change);
         }
-        state.pendingSubmissions.put(change.getId(), stored.submission());
+        state.addPendingSubmission(stored.submission());
         for (BuildRecord record : stored.builds()) {
             Set<ChangeId> includedIds = new HashSet<>(record.spec().assumesLanded());
             List<PendingChange> included = change.dependencies.stream()

@@ -43,8 +43,7 @@ final class SubmissionManager {
         }
         PendingChange change = new PendingChange(spec, state.nextSequence++, state.timeMs);
         state.graph.addChange(change);
-        state.pendingSubmissions.put(
-                spec.id(),
+        state.addPendingSubmission(
                 new Submission(spec, submission.payload(), submission.submitter(), submission.contentDigest()));
         state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence()));
         if (orphaned) {

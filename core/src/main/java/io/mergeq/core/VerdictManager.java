@@ -89,7 +89,7 @@ final class VerdictManager {
         }
         state.graph.removeChange(change);
         state.finalCounts.merge(verdict.state(), 1L, Long::sum);
-        Submission submission = Objects.requireNonNull(state.pendingSubmissions.remove(change.getId()));
+        Submission submission = state.removePendingSubmission(change.getId());
         state.history.addChange(
                 new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
     }

@@ -73,11 +73,12 @@ final class ApiRouter {
                 Responses.writeJson(context, result);
             }
         } catch (ApiException e) {
-            if (e.getCode() != ErrorCode.REQUEST_TOO_LARGE) {
+            if (e.getCode() != ErrorCode.REQUEST_TOO_LARGE && e.getCode() != ErrorCode.OVERLOADED) {
                 throw e;
             }
             Responses.writeFailureAndDiscardBody(e, context);
         } finally {
+            bodyReader.releaseBody(context);
             requestPermits.release();
         }
     }

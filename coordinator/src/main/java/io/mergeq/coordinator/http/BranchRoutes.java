@@ -13,7 +13,6 @@ import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.submission.SubmissionResult;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -35,7 +34,7 @@ record BranchRoutes(PendingChangeLimit pendingLimit, Optional<BranchService> bra
                 () -> ApiException.forField(
                         "ref",
                         "requires a cluster with a repository, but this one simulates builds; submit targets instead, or create a cluster with --repository"));
-        pendingLimit.admitChanges(List.of(new ChangeId(body.id())));
+        pendingLimit.admitBranch(new ChangeId(body.id()));
         SubmissionResult result = awaitResult(service.submitBranch(
                 new BranchRequest(new ChangeId(body.id()), body.ref(), call.getUserName(), call.isAdministrator())));
         if (result instanceof SubmissionResult.Accepted accepted) {

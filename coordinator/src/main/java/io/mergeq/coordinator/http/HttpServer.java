@@ -101,7 +101,10 @@ public final class HttpServer implements AutoCloseable {
         routes.get("/openapi.json", context -> Responses.writeJson(context, openApi.get()));
 
         Limits limits = config.limits();
-        PendingChangeLimit pendingLimit = new PendingChangeLimit(service, limits.maxPendingChanges(), System::nanoTime);
+        // The other half is for builds, requests in flight, the history buffer and the collector.
+        long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
+        PendingChangeLimit pendingLimit =
+                new PendingChangeLimit(service, limits.maxPendingChanges(), maxPendingBytes, System::nanoTime);
         new SubmissionRoutes(service, pendingLimit, limits.maxTargetsPerChange(), branches.isPresent())
                 .registerRoutes(router);
         new BranchRoutes(pendingLimit, branches).registerRoutes(router);

@@ -1,15 +1,19 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.HeapSizes;
+import io.mergeq.core.Submission;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Refuses new changes while the queue is full. Concurrent submissions can exceed the limit by their number.
+ * Refuses new changes while the queue is full, in number or in estimated heap. Concurrent submissions can exceed the limits
+ * by their own number and size.
  *
  * <p>Counting takes a linearizable read. To keep that round trip off most submissions, each read grants this
  * coordinator a small share of the free capacity for a short time.
@@ -20,35 +24,65 @@ final class PendingChangeLimit {
 
     private final QueueService service;
     private final int maxPendingCount;
+    private final long maxPendingBytes;
     private final LongSupplier nanoClock;
     private int grantedCount;
+    private long grantedBytes;
     private long grantedAtNanos;
 
-    PendingChangeLimit(QueueService service, int maxPendingCount, LongSupplier nanoClock) {
+    /** The free capacity, and the number of a request's ids that are not pending. */
+    private record Capacity(int freeCount, long freeBytes, long absentIdCount) {}
+
+    PendingChangeLimit(QueueService service, int maxPendingCount, long maxPendingBytes, LongSupplier nanoClock) {
         this.service = service;
         this.maxPendingCount = maxPendingCount;
+        this.maxPendingBytes = maxPendingBytes;
         this.nanoClock = nanoClock;
     }
 
-    /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code ids} that are new. */
-    void admitChanges(List<ChangeId> ids) {
-        if (consumeGrant(ids.size())) {
+    /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code submissions} that are new. */
+    void admitSubmissions(List<Submission> submissions) {
+        long byteCount = 0;
+        for (Submission submission : submissions) {
+            byteCount += HeapSizes.estimateBytes(submission)
+                    + (long) HeapSizes.INDEXED_TARGET_BYTES
+                            * submission.spec().targets().size();
+        }
+        admitChanges(
+                Lists.transform(submissions, submission -> submission.spec().id()), byteCount);
+    }
+
+    /** Like {@link #admitSubmissions}, for a branch, whose size is unknown before its analysis. */
+    void admitBranch(ChangeId id) {
+        admitChanges(List.of(id), 0);
+    }
+
+    private void admitChanges(List<ChangeId> ids, long byteCount) {
+        if (consumeGrant(ids.size(), byteCount)) {
             return;
         }
-        long excessCount = service.readState(queue -> {
+        Capacity capacity = service.readState(queue -> {
                     int freeCount = Math.max(
                             0,
                             maxPendingCount - queue.getPendingAndHeldChanges().size());
-                    renewGrant((freeCount - ids.size()) / SHARE_DIVISOR);
-                    return ids.stream()
+                    long freeBytes = maxPendingBytes - queue.estimatePendingBytes();
+                    renewGrant((freeCount - ids.size()) / SHARE_DIVISOR, (freeBytes - byteCount) / SHARE_DIVISOR);
+                    return new Capacity(
+                            freeCount,
+                            freeBytes,
+                            ids.stream()
                                     .filter(id -> queue.findUndecidedChange(id) == null)
-                                    .count()
-                            - freeCount;
+                                    .count());
                 })
                 .join();
+        // A request that is larger than the free bytes is admitted, so that none is too large for an empty queue.
+        long excessCount = capacity.absentIdCount() - (capacity.freeBytes() > 0 ? capacity.freeCount() : 0);
         if (excessCount > 0 && excessCount > countFinalChanges(ids)) {
-            throw new ApiException(
-                    ErrorCode.QUEUE_FULL, "the queue is at its limit of " + maxPendingCount + " pending changes");
+            String limit = capacity.freeBytes() > 0
+                    ? maxPendingCount + " pending changes"
+                    : maxPendingBytes
+                            + " bytes of pending changes, which follows from the coordinator's heap limit (-Xmx)";
+            throw new ApiException(ErrorCode.QUEUE_FULL, "the queue is at its limit of " + limit);
         }
     }
 
@@ -58,16 +92,20 @@ final class PendingChangeLimit {
                 .count();
     }
 
-    private synchronized boolean consumeGrant(int count) {
-        if (grantedCount < count || nanoClock.getAsLong() - grantedAtNanos > GRANT_DURATION_NANOS) {
+    private synchronized boolean consumeGrant(int count, long byteCount) {
+        if (grantedCount < count
+                || grantedBytes <= byteCount
+                || nanoClock.getAsLong() - grantedAtNanos > GRANT_DURATION_NANOS) {
             return false;
         }
         grantedCount -= count;
+        grantedBytes -= byteCount;
         return true;
     }
 
-    private synchronized void renewGrant(int count) {
+    private synchronized void renewGrant(int count, long byteCount) {
         grantedCount = count;
+        grantedBytes = byteCount;
         grantedAtNanos = nanoClock.getAsLong();
     }
 }

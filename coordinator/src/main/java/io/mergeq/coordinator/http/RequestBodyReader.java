@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.type.LogicalType;
+import com.google.common.primitives.Bytes;
 import io.javalin.http.Context;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
@@ -28,6 +29,7 @@ import io.mergeq.api.JsonErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Parses request bodies strictly: an unknown, repeated or mistyped field is an error that names it. */
 final class RequestBodyReader {
@@ -47,7 +49,12 @@ final class RequestBodyReader {
                             .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
             .build();
 
+    private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
+    private static final int MAX_LARGE_BODY_BYTES_IN_FLIGHT = 64 << 20;
+    private static final String PERMIT_ATTRIBUTE = "mergeq.largeBodyPermit";
+
     private final int maxBodyBytes;
+    private final Semaphore largeBodyPermits = new Semaphore(MAX_LARGE_BODY_BYTES_IN_FLIGHT);
 
     RequestBodyReader(int maxBodyBytes) {
         this.maxBodyBytes = maxBodyBytes;
@@ -70,6 +77,13 @@ final class RequestBodyReader {
                     ErrorCode.INVALID_REQUEST, "invalid JSON" + position + ": " + JsonErrors.describeSyntaxError(e));
         } catch (IOException e) {
             throw new ApiException(ErrorCode.INVALID_REQUEST, "cannot read the request body: " + e.getMessage());
+        }
+    }
+
+    /** Must be called when the request of {@code context} no longer uses its body. */
+    void releaseBody(Context context) {
+        if (context.attribute(PERMIT_ATTRIBUTE) != null) {
+            largeBodyPermits.release(maxBodyBytes);
         }
     }
 
@@ -103,13 +117,27 @@ final class RequestBodyReader {
     private byte[] readBytes(Context context) throws IOException {
         if (context.req().getContentLengthLong() <= maxBodyBytes) {
             InputStream input = context.req().getInputStream();
-            byte[] body = input.readNBytes(maxBodyBytes);
+            byte[] body = input.readNBytes(Math.min(maxBodyBytes, MAX_SMALL_BODY_BYTES + 1));
+            if (body.length > MAX_SMALL_BODY_BYTES) {
+                acquireLargeBodyPermit(context);
+                body = Bytes.concat(body, input.readNBytes(maxBodyBytes - body.length));
+            }
             if (input.read() < 0) {
                 return body;
             }
         }
         throw new ApiException(
                 ErrorCode.REQUEST_TOO_LARGE, "the request body must have at most " + maxBodyBytes + " bytes");
+    }
+
+    private void acquireLargeBodyPermit(Context context) {
+        if (!largeBodyPermits.tryAcquire(maxBodyBytes)) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the coordinator is at its limit of " + MAX_LARGE_BODY_BYTES_IN_FLIGHT / maxBodyBytes
+                            + " requests in flight with more than " + MAX_SMALL_BODY_BYTES + " bytes");
+        }
+        context.attribute(PERMIT_ATTRIBUTE, true);
     }
 
     private static ApiException convertMappingError(JsonMappingException error) {

@@ -37,28 +37,28 @@ record SubmissionRoutes(
         SubmitRequest request = call.readBody(SubmitRequest.class);
         checkTargets(request);
         Submission submission = createSubmission(request, call.getUserName());
-        pendingLimit.admitChanges(List.of(submission.spec().id()));
+        pendingLimit.admitSubmissions(List.of(submission));
         Commands.commitCommand(service, new Command.SubmitChange(submission));
         return new SubmitResponse(request.id());
     }
 
     private BatchSubmitResponse submitBatch(ApiCall call) {
         requireSimulatedCluster();
-        List<ChangeId> ids = new ArrayList<>();
-        List<Command> commands = new ArrayList<>();
+        List<Submission> submissions = new ArrayList<>();
         for (SubmitRequest request : call.readBody(BatchSubmitRequest.class).changes()) {
             try {
                 checkTargets(request);
-                commands.add(new Command.SubmitChange(createSubmission(request, call.getUserName())));
+                submissions.add(createSubmission(request, call.getUserName()));
             } catch (ApiException e) {
-                throw e.withFieldPrefix("changes[" + ids.size() + "].");
+                throw e.withFieldPrefix("changes[" + submissions.size() + "].");
             }
-            ids.add(new ChangeId(request.id()));
         }
-        pendingLimit.admitChanges(ids);
+        pendingLimit.admitSubmissions(submissions);
+        List<Command> commands =
+                submissions.stream().<Command>map(Command.SubmitChange::new).toList();
         List<Optional<Rejection>> rejections = service.executeCommands(commands).join();
         return new BatchSubmitResponse(Streams.zip(
-                        ids.stream(),
+                        submissions.stream().map(submission -> submission.spec().id()),
                         rejections.stream(),
                         (id, rejection) -> new BatchSubmitResponse.SubmitResult(
                                 id.value(),

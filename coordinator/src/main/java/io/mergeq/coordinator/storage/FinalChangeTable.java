@@ -1,16 +1,17 @@
 package io.mergeq.coordinator.storage;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.FinalChange;
 import io.mergeq.core.FinalState;
+import io.mergeq.core.HeapSizes;
 import io.mergeq.protocol.storage.FinalChangeCodec;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The final changes in resolution order, indexed by id, state and author. One thread writes; any thread reads. */
@@ -61,11 +62,17 @@ final class FinalChangeTable {
     }
 
     List<ChangeOutcome> getRecentOutcomes(int count) {
-        long endIndex = changeCount;
+        List<ChangeOutcome> outcomes = new ArrayList<>();
+        long byteCount = 0;
         // A row can be much larger than its decoded outcome, so only one is held at a time.
-        return LongStream.range(Math.max(0, endIndex - count), endIndex)
-                .mapToObj(index -> readChange(index).outcome())
-                .toList();
+        for (long index = changeCount - 1;
+                index >= 0 && outcomes.size() < count && byteCount < HistoryReader.MAX_RECENT_OUTCOME_BYTES;
+                index--) {
+            ChangeOutcome outcome = readChange(index).outcome();
+            outcomes.add(outcome);
+            byteCount += HeapSizes.estimateBytes(outcome);
+        }
+        return Lists.reverse(outcomes);
     }
 
     /** Deletes every change after the first {@code retainedCount} from a restored checkpoint. */

@@ -4,17 +4,16 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.FinalChange;
+import io.mergeq.core.HeapSizes;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * has failed, adding and flushing throw its exception.
  */
 final class HistoryBuffer implements AutoCloseable {
+    /** Bounds each of the unwritten items, the written changes and the written events. */
+    private static final long MAX_BYTES = 64 << 20;
+
     private static final int FLUSHES_PER_CAPACITY = 32;
 
     private final FinalChangeTable changeTable;
@@ -35,16 +37,17 @@ final class HistoryBuffer implements AutoCloseable {
             .setNameFormat("mergeq-history")
             .setDaemon(true)
             .build());
-    private final Map<ChangeId, FinalChange> changesById = new ConcurrentHashMap<>();
-    private final Map<Long, LoggedEvent> eventsBySequence = new ConcurrentHashMap<>();
-    private final Queue<Runnable> pendingWrites = new LinkedBlockingQueue<>();
-
-    /** The written changes that are still on the heap, oldest first. Guarded by {@code this}. */
-    private final Queue<ChangeId> writtenIds = new ArrayDeque<>();
+    private final RetainedItems<ChangeId, FinalChange> changesById;
+    private final RetainedItems<Long, LoggedEvent> eventsBySequence;
+    private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
+    private final AtomicLong pendingBytes = new AtomicLong();
 
     private volatile HistoryPosition position = new HistoryPosition(0, 0);
     private volatile @Nullable Throwable failure;
     private int writesSinceFlushRequest;
+    private long bytesSinceFlushRequest;
+
+    private record Write(long byteCount, Runnable action) {}
 
     /**
      * Creates a buffer that delays at most {@code capacity} writes, and retains as many written changes and events. With
@@ -54,6 +57,8 @@ final class HistoryBuffer implements AutoCloseable {
         this.changeTable = changeTable;
         this.eventTable = eventTable;
         this.capacity = capacity;
+        this.changesById = new RetainedItems<>(capacity, MAX_BYTES);
+        this.eventsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
     }
 
     /** Returns the length of the history, including the unwritten items. */
@@ -63,13 +68,11 @@ final class HistoryBuffer implements AutoCloseable {
 
     void addChange(FinalChange change) {
         ChangeId id = change.outcome().spec().id();
-        changesById.put(id, change);
-        addWrite(() -> {
+        long byteCount = HeapSizes.estimateBytes(change);
+        changesById.addItem(id, change);
+        addWrite(byteCount, () -> {
             changeTable.addChange(change);
-            writtenIds.add(id);
-            if (writtenIds.size() > capacity) {
-                changesById.remove(writtenIds.remove());
-            }
+            changesById.recordWrite(id, byteCount);
         });
         HistoryPosition previous = position;
         position = new HistoryPosition(previous.finalChangeCount() + 1, previous.eventCount());
@@ -78,14 +81,17 @@ final class HistoryBuffer implements AutoCloseable {
     void appendEvents(Transition transition) {
         HistoryPosition previous = position;
         long sequence = previous.eventCount();
+        long byteCount = 0;
         for (QueueEvent event : transition.events()) {
             sequence++;
-            eventsBySequence.put(sequence, new LoggedEvent(sequence, transition.timeMs(), event));
+            byteCount += HeapSizes.estimateBytes(event);
+            eventsBySequence.addItem(sequence, new LoggedEvent(sequence, transition.timeMs(), event));
         }
-        addWrite(() -> {
+        addWrite(byteCount, () -> {
             eventTable.appendEvents(transition);
-            for (int offset = 1; offset <= transition.events().size(); offset++) {
-                eventsBySequence.remove(previous.eventCount() + offset - capacity);
+            long writtenSequence = previous.eventCount();
+            for (QueueEvent event : transition.events()) {
+                eventsBySequence.recordWrite(++writtenSequence, HeapSizes.estimateBytes(event));
             }
         });
         position = new HistoryPosition(previous.finalChangeCount(), sequence);
@@ -94,7 +100,7 @@ final class HistoryBuffer implements AutoCloseable {
     /** Returns the change, or null if it is in the table or not final. */
     @Nullable
     FinalChange findChange(ChangeId id) {
-        return changesById.get(id);
+        return changesById.findItem(id);
     }
 
     /** Returns the {@code count} events that follow {@code afterSequence}, or null unless all are on the heap. */
@@ -102,7 +108,7 @@ final class HistoryBuffer implements AutoCloseable {
     List<LoggedEvent> findEvents(long afterSequence, int count) {
         List<LoggedEvent> events = new ArrayList<>();
         for (int offset = 1; offset <= count; offset++) {
-            LoggedEvent event = eventsBySequence.get(afterSequence + offset);
+            LoggedEvent event = eventsBySequence.findItem(afterSequence + offset);
             if (event == null) {
                 return null;
             }
@@ -120,9 +126,9 @@ final class HistoryBuffer implements AutoCloseable {
     /** Drops every item, and waits for a write in progress. No item may be added during the call. */
     synchronized void discardItems() {
         pendingWrites.clear();
-        writtenIds.clear();
-        changesById.clear();
-        eventsBySequence.clear();
+        pendingBytes.set(0);
+        changesById.discardItems();
+        eventsBySequence.discardItems();
     }
 
     /** Continues after the tables were restored to {@code restoredPosition}. */
@@ -136,12 +142,15 @@ final class HistoryBuffer implements AutoCloseable {
         executor.shutdown();
     }
 
-    private void addWrite(Runnable write) {
-        pendingWrites.add(write);
-        if (pendingWrites.size() > capacity) {
+    private void addWrite(long byteCount, Runnable action) {
+        pendingWrites.add(new Write(byteCount, action));
+        bytesSinceFlushRequest += byteCount;
+        if (pendingBytes.addAndGet(byteCount) > MAX_BYTES || pendingWrites.size() > capacity) {
             runPendingWrites();
-        } else if (++writesSinceFlushRequest > capacity / FLUSHES_PER_CAPACITY) {
+        } else if (++writesSinceFlushRequest > capacity / FLUSHES_PER_CAPACITY
+                || bytesSinceFlushRequest > MAX_BYTES / FLUSHES_PER_CAPACITY) {
             writesSinceFlushRequest = 0;
+            bytesSinceFlushRequest = 0;
             executor.execute(this::runPendingWrites);
         }
         throwIfFailed();
@@ -150,7 +159,9 @@ final class HistoryBuffer implements AutoCloseable {
     private synchronized void runPendingWrites() {
         try {
             for (int count = pendingWrites.size(); count > 0 && failure == null; count--) {
-                pendingWrites.remove().run();
+                Write write = pendingWrites.remove();
+                write.action().run();
+                pendingBytes.addAndGet(-write.byteCount());
             }
         } catch (RuntimeException | Error exception) {
             failure = exception;

@@ -15,13 +15,15 @@ public interface HistoryReader {
     /** The number of most recent events that can be read. Final changes and control events never expire. */
     long RETAINED_EVENT_COUNT = 20_000_000;
 
+    long MAX_RECENT_OUTCOME_BYTES = 256 << 20;
+
     @Nullable
     FinalChange findChange(ChangeId id);
 
     /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
     Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
 
-    /** Returns up to {@code count} of the latest outcomes, oldest first. */
+    /** Returns up to {@code count} of the latest outcomes, oldest first; fewer if they exceed {@link #MAX_RECENT_OUTCOME_BYTES}. */
     List<ChangeOutcome> getRecentOutcomes(int count);
 
     /** Returns up to {@code limit} consecutive events that follow {@code afterSequence}; 0 reads from the first. */

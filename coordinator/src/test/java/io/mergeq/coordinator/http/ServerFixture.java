@@ -56,6 +56,10 @@ final class ServerFixture implements AutoCloseable {
 
     /** Only a backup writes to {@code dataDirectory}. */
     ServerFixture(ClusterDefinition cluster, Path dataDirectory) {
+        this(cluster, dataDirectory, LIMITS);
+    }
+
+    ServerFixture(ClusterDefinition cluster, Path dataDirectory, Limits limits) {
         CoordinatorConfig base = cluster.createCoordinatorConfig(0, dataDirectory);
         List<User> users = tokens.entrySet().stream()
                 .map(entry -> new User(
@@ -76,7 +80,7 @@ final class ServerFixture implements AutoCloseable {
                         base.budget(),
                         base.policy(),
                         base.timings(),
-                        LIMITS,
+                        limits,
                         credentials,
                         base.tls(),
                         Optional.empty()),

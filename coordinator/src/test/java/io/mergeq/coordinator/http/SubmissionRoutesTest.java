@@ -10,12 +10,18 @@ import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,5 +158,31 @@ class SubmissionRoutesTest {
         assertThat(refusal.headers().firstValue("Retry-After")).contains("5");
         assertThat(server.client.submitChange(createRequest("c0", "x")).id()).isEqualTo("c0");
         assertThat(server.client.submitChange(createRequest("final", "x")).id()).isEqualTo("final");
+    }
+
+    @Test
+    void refusesOnlyLargeBodiesWhileTooManyAreInFlight() throws IOException {
+        Limits limits = new Limits(32 << 20, 50, 40);
+        try (ServerFixture fixture =
+                new ServerFixture(ClusterDefinition.createOnFreePorts(1, 10), Path.of("unused"), limits)) {
+            String body = ApiJson.formatJson(createRequest("a", "x")) + " ".repeat(1 << 20);
+            HttpRequest request = fixture.createBuilder("/v1/changes", "alice")
+                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            fixture.service.quorum = new CompletableFuture<>();
+            var responses = Stream.generate(
+                            () -> ServerFixture.HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
+                    .limit(3)
+                    .toList();
+            CompletableFuture.anyOf(responses.toArray(CompletableFuture<?>[]::new))
+                    .join();
+
+            assertThat(parseError(fixture.sendPost("/v1/changes", "{}")).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+            fixture.service.quorum.complete(null);
+            assertThat(responses)
+                    .map(response -> response.join().statusCode())
+                    .containsExactlyInAnyOrder(200, 200, 429);
+            assertThat(fixture.sendPost("/v1/changes", body).statusCode()).isEqualTo(200);
+        }
     }
 }

@@ -1,0 +1,61 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.ErrorCode;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PendingChangeLimitTest {
+    private static final long MAX_PENDING_BYTES = 1_000_000;
+
+    private final InMemoryQueueService service = new InMemoryQueueService();
+    private final PendingChangeLimit limit = new PendingChangeLimit(service, 20_000, MAX_PENDING_BYTES, () -> 0);
+
+    @Test
+    void refusesOnlyNewChangesWhileThePendingBytesAreAtTheLimit() {
+        for (int index = 0; index < 5; index++) {
+            submitChange("c" + index, 100_000);
+        }
+
+        assertThatThrownBy(() -> submitChange("new", 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL)
+                .hasMessageContaining("1000000 bytes");
+        ServerFixture.assertErrorCode(ErrorCode.QUEUE_FULL, () -> limit.admitBranch(new ChangeId("new")));
+        submitChange("c0", 100_000);
+
+        cancelChange("c0");
+        submitChange("new", 100_000);
+        submitChange("c0", 100_000);
+    }
+
+    @Test
+    void emptyQueueAdmitsAChangeOfAnySize() {
+        List<String> ids = List.of("a", "b", "c");
+        ids.forEach(id -> submitChange(id, 10));
+        List.of("b", "c", "a").forEach(this::cancelChange);
+        assertThat(service.readState(QueueView::estimatePendingBytes)).isCompletedWithValue(0L);
+
+        submitChange("large", 2_000_000);
+    }
+
+    private void submitChange(String id, int payloadLength) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of("target"), 1, null);
+        Submission submission =
+                new Submission(spec, new Payload("test", "x".repeat(payloadLength), List.of()), "author", id);
+        limit.admitSubmissions(List.of(submission));
+        assertThat(service.applyCommand(new Command.SubmitChange(submission))).isEmpty();
+    }
+
+    private void cancelChange(String id) {
+        assertThat(service.applyCommand(new Command.CancelChange(new ChangeId(id), "author", false)))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,75 @@
+package io.mergeq.core;
+
+import java.util.List;
+
+/** Estimates heap usage from the parts whose size a client controls. No transition depends on an estimate. */
+public final class HeapSizes {
+    /** What a coordinator's two copies of the graph and its planner need for one distinct target. */
+    public static final int INDEXED_TARGET_BYTES = 512;
+
+    /** What they need for one dependency edge. */
+    static final int EDGE_BYTES = 32;
+
+    private static final int RECORD_BYTES = 256;
+    private static final int STRING_BYTES = 64;
+    private static final int REFERENCE_BYTES = 4;
+
+    private HeapSizes() {}
+
+    public static long estimateBytes(Submission submission) {
+        return estimateBytes(submission.spec()) + estimateBytes(submission.payload());
+    }
+
+    public static long estimateBytes(FinalChange change) {
+        return estimateBytes(change.outcome()) + estimateBytes(change.payload());
+    }
+
+    public static long estimateBytes(ChangeOutcome outcome) {
+        long byteCount = estimateBytes(outcome.spec());
+        for (BuildRecord build : outcome.builds()) {
+            byteCount += estimateBytes(build.spec()) + estimateBytes(build.contradictedTargets());
+        }
+        return byteCount;
+    }
+
+    public static long estimateBytes(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFunded funded) {
+            return estimateBytes(funded.build());
+        } else if (event instanceof QueueEvent.ChangeAccepted accepted) {
+            return estimateBytes(accepted.spec());
+        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
+            return estimateBytes(resolved.outcome());
+        } else if (event instanceof MainlineEvent.MainlineUpdated updated) {
+            return RECORD_BYTES + estimateBytes(updated.update().targets());
+        }
+        return RECORD_BYTES;
+    }
+
+    private static long estimateBytes(ChangeSpec spec) {
+        return RECORD_BYTES + estimateBytes(spec.title()) + estimateBytes(spec.targets());
+    }
+
+    private static long estimateBytes(Payload payload) {
+        return estimateBytes(payload.data())
+                + (long) RECORD_BYTES * payload.references().size();
+    }
+
+    private static long estimateBytes(BuildSpec build) {
+        return RECORD_BYTES
+                + (long) REFERENCE_BYTES
+                        * (build.assumesLanded().size()
+                                + build.assumesNotLanded().size());
+    }
+
+    private static long estimateBytes(List<String> texts) {
+        long byteCount = 0;
+        for (String text : texts) {
+            byteCount += estimateBytes(text);
+        }
+        return byteCount;
+    }
+
+    private static long estimateBytes(String text) {
+        return STRING_BYTES + (long) Character.BYTES * text.length();
+    }
+}
