@@ -1,5 +1,6 @@
 package io.mergeq.cli.verify;
 
+import com.google.common.primitives.Longs;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
@@ -8,13 +9,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators' event log, indexed by change and by build. A cursor is the number of an event, counted from 1. */
@@ -57,17 +59,17 @@ public final class EventIndex {
             this.fundedAtMs = fundedAtMs;
             this.budget = budget;
         }
-
-        /** Returns whether the slot was released because {@code run} had stopped, rather than by the end of its session. */
-        boolean isReleasedByReportOf(BuildRun run) {
-            return run.result() != null && result != null && !result.equals("lost");
-        }
     }
+
+    /** The restore of a backup whose newest build has the number {@code lastBuildNumber}. */
+    record Restore(long cursor, long timeMs, long lastBuildNumber) {}
 
     private final Map<String, ChangeEvents> changes = new LinkedHashMap<>();
     private final Map<String, BuildEvents> builds = new LinkedHashMap<>();
     private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
-    private final NavigableSet<Long> restoreTimesMs = new TreeSet<>();
+    private final NavigableMap<Long, Restore> restoresByTimeMs = new TreeMap<>();
+    private final Map<String, Long> closingTimesMsBySession = new HashMap<>();
+    private long lastBuildNumber;
     private long lastCursor;
     private int budget;
 
@@ -86,7 +88,9 @@ public final class EventIndex {
             budget = changed.budget();
         } else if (event instanceof LogEvent.SessionOpened opened
                 && SessionId.PREVIOUS_EPOCH.value().equals(opened.session())) {
-            restoreTimesMs.add(getTimeMs(entry));
+            restoresByTimeMs.put(getTimeMs(entry), new Restore(lastCursor, getTimeMs(entry), lastBuildNumber));
+        } else if (event instanceof LogEvent.SessionClosed closed) {
+            closingTimesMsBySession.put(closed.session(), getTimeMs(entry));
         } else if (event instanceof LogEvent.ChangeAccepted accepted) {
             changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
             getCursors(ChangeState.PENDING).add(lastCursor);
@@ -97,6 +101,7 @@ public final class EventIndex {
         } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
             resolveChange(cancelled.change(), ChangeState.CANCELLED, entry);
         } else if (event instanceof LogEvent.BuildFunded funded) {
+            lastBuildNumber = parseBuildNumber(funded.build());
             builds.put(funded.build(), new BuildEvents(funded, lastCursor, getTimeMs(entry), budget));
         } else if (event instanceof LogEvent.BuildCancelRequested request) {
             findBuild(request.build()).ifPresent(build -> {
@@ -126,12 +131,24 @@ public final class EventIndex {
         return builds.values();
     }
 
-    /** Returns whether the restore of a backup discarded the funding or the report of {@code run}. */
-    boolean isDiscardedByRestore(BuildRun run) {
-        BuildEvents build = builds.get(run.build());
-        return build == null
-                ? restoreTimesMs.higher(run.startMs()) != null
-                : ("cancelled".equals(build.result) && restoreTimesMs.contains(build.releasedAtMs));
+    /** Returns the restore that ended the epoch of {@code run}, if that epoch can have funded it after the backup. */
+    Optional<Restore> findDiscardingRestore(BuildRun run) {
+        long number = parseBuildNumber(run.build());
+        long closedAtMs = closingTimesMsBySession.getOrDefault(run.session(), Long.MAX_VALUE);
+        // The build numbers of the next epoch start at the time of the restore.
+        return Optional.ofNullable(restoresByTimeMs.higherEntry(run.startMs()))
+                .map(Map.Entry::getValue)
+                .filter(restore -> number > restore.lastBuildNumber()
+                        && number < restore.timeMs()
+                        && closedAtMs >= restore.timeMs());
+    }
+
+    /** Returns whether a slot was released because {@code run} had stopped, and not by the end of a session or a restore. */
+    boolean isReleasedByReport(BuildEvents build, BuildRun run) {
+        return run.result() != null
+                && build.result != null
+                && !build.result.equals("lost")
+                && !restoresByTimeMs.containsKey(build.releasedAtMs);
     }
 
     List<LogEntry> listLandings() {
@@ -160,5 +177,10 @@ public final class EventIndex {
 
     private List<Long> getCursors(ChangeState state) {
         return cursorsByNewState.computeIfAbsent(state, unused -> new ArrayList<>());
+    }
+
+    /** Returns the number in a build id, or 0 if {@code id} is malformed. */
+    private static long parseBuildNumber(String id) {
+        return id.startsWith("b") ? Objects.requireNonNullElse(Longs.tryParse(id.substring(1)), 0L) : 0;
     }
 }

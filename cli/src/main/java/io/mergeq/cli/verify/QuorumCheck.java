@@ -29,7 +29,7 @@ final class QuorumCheck {
         for (BuildRun run : records.activity().runs()) {
             records.log()
                     .findBuild(run.build())
-                    .filter(build -> build.isReleasedByReportOf(run))
+                    .filter(build -> records.log().isReleasedByReport(build, run))
                     .ifPresent(
                             build -> releases.add(new Release(run.endMs(), build.releasedCursor, build.releasedAtMs)));
         }

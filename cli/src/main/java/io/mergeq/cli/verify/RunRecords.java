@@ -40,15 +40,7 @@ public record RunRecords(
             checker.checkEntry(entry);
             log.addEntry(entry);
         });
-        List<BuildRun> runs = activity.runs().stream()
-                .filter(run -> !log.isDiscardedByRestore(run))
-                .toList();
         return new RunRecords(
-                log,
-                hasEnded ? checker.finishCheck() : checker.getReport(),
-                hasEnded,
-                operations,
-                new WorkerActivity(runs, activity.recordedWorkers()),
-                faults);
+                log, hasEnded ? checker.finishCheck() : checker.getReport(), hasEnded, operations, activity, faults);
     }
 }

@@ -6,6 +6,9 @@ import com.google.common.collect.TreeMultiset;
 import io.mergeq.cli.verify.EventIndex.BuildEvents;
 import io.mergeq.cli.verify.WorkerRuns.FundedRun;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /** P3 as the workers recorded it. */
@@ -54,7 +57,29 @@ record WorkerBudgetCheck(WorkerRuns runs) {
                 maxRunningCount = Math.max(maxRunningCount, running.size());
             }
         }
+        checkEpochsAreDisjoint();
         runs.requireAllWorkers();
         return "at most " + maxRunningCount + " builds ran at once, and none ran after the release of its slot";
+    }
+
+    /** A build whose funding a restore discarded holds no slot afterwards, so it must stop before the next epoch builds. */
+    private void checkEpochsAreDisjoint() {
+        Map<EventIndex.Restore, Optional<BuildRun>> firstRuns = new HashMap<>();
+        runs.findDiscardedRuns()
+                .forEach((run, restore) -> firstRuns
+                        .computeIfAbsent(restore, this::findFirstRunAfter)
+                        .ifPresent(first -> requireTrue(
+                                !runs.isRunningAt(run, first.startMs()),
+                                "build %s still runs at time_ms %d, after the restore at event %d discarded its slot",
+                                run.build(),
+                                first.startMs(),
+                                restore.cursor())));
+    }
+
+    private Optional<BuildRun> findFirstRunAfter(EventIndex.Restore restore) {
+        return runs.getFundedRuns().stream()
+                .filter(funded -> funded.events().fundedCursor > restore.cursor())
+                .map(FundedRun::run)
+                .findFirst();
     }
 }

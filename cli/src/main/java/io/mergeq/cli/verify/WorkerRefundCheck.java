@@ -35,7 +35,7 @@ record WorkerRefundCheck(RunRecords records, WorkerRuns runs, long toleranceMs) 
                     funded.events().releasedCursor != EventIndex.NEVER || !records.hasEnded(),
                     "the slot of build %s was never released",
                     run.build());
-            if (funded.events().isReleasedByReportOf(run)) {
+            if (records.log().isReleasedByReport(funded.events(), run)) {
                 latestStopMs = Math.max(latestStopMs, run.endMs());
                 long delayMs = healthyTime.subRangeSet(Range.closed(run.endMs(), latestStopMs)).asRanges().stream()
                                 .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())

@@ -5,6 +5,7 @@ import static io.mergeq.cli.verify.CheckException.requireRecords;
 import io.mergeq.cli.verify.EventIndex.BuildEvents;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,20 @@ final class WorkerRuns {
         return runsByBuild.get(build);
     }
 
+    /** Returns each run whose funding a restore has discarded, with that restore. */
+    Map<BuildRun, EventIndex.Restore> findDiscardedRuns() {
+        Map<EventIndex.Restore, Long> earliestBackupTimesMs = new HashMap<>();
+        Map<BuildRun, EventIndex.Restore> restoresByRun = new LinkedHashMap<>();
+        for (BuildRun run : records.activity().runs()) {
+            records.log()
+                    .findDiscardingRestore(run)
+                    .filter(restore -> run.startMs() + toleranceMs
+                            >= earliestBackupTimesMs.computeIfAbsent(restore, this::computeEarliestBackupTimeMs))
+                    .ifPresent(restore -> restoresByRun.put(run, restore));
+        }
+        return restoresByRun;
+    }
+
     boolean isRunningAt(BuildRun run, long timeMs) {
         return isEndKnown(run) && run.endMs() > timeMs + toleranceMs;
     }
@@ -65,5 +80,15 @@ final class WorkerRuns {
                 names.isEmpty(),
                 "the activity logs of %d workers are missing or have gaps, including %s"
                         .formatted(names.size(), names.stream().limit(3).toList()));
+    }
+
+    /** On the workers' clocks, a backup is later than the stop of every run whose report it holds. */
+    private long computeEarliestBackupTimeMs(EventIndex.Restore restore) {
+        return fundedRuns.stream()
+                .filter(funded -> funded.events().releasedCursor < restore.cursor()
+                        && records.log().isReleasedByReport(funded.events(), funded.run()))
+                .mapToLong(funded -> funded.run().endMs())
+                .max()
+                .orElse(0);
     }
 }

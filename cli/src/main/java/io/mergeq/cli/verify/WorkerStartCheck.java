@@ -16,13 +16,15 @@ record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
 
     String checkStarts() {
         Set<String> startedBuilds = new HashSet<>();
+        Set<BuildRun> discardedRuns = runs.findDiscardedRuns().keySet();
         for (BuildRun run : records.activity().runs()) {
             requireTrue(startedBuilds.add(run.build()), "build %s started twice", run.build());
             requireTrue(
-                    records.log()
-                            .findBuild(run.build())
-                            .filter(build -> run.session().equals(build.funding.session()))
-                            .isPresent(),
+                    discardedRuns.contains(run)
+                            || records.log()
+                                    .findBuild(run.build())
+                                    .filter(build -> run.session().equals(build.funding.session()))
+                                    .isPresent(),
                     "build %s started in session %s, for which the log does not fund it",
                     run.build(),
                     run.session());

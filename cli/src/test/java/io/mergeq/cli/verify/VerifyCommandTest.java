@@ -62,6 +62,24 @@ class VerifyCommandTest {
             61 log change_landed change=D build=b4
             """;
 
+    /** The backup holds b5 as running. The funding of b6 follows it. */
+    private static final String RESTORED_RUN = VALID_RUN + """
+            62 log change_accepted change=E
+            63 log build_funded build=b5 head=E session=w1 worker=w1
+            64 w1 build_started build=b5 tree=[E]
+            66 w2 build_started build=b6 tree=[F]
+            67 w2 build_stopped build=b6 result=passed
+            68 w1 build_stopped build=b5 result=passed
+            70 log build_cancel_requested build=b5 reason=preempted
+            70 log build_finished build=b5 result=cancelled
+            70 log session_opened session=previous-epoch
+            80 log build_funded build=b70000 head=E session=w1 worker=w1
+            81 w1 build_started build=b70000 tree=[E]
+            90 w1 build_stopped build=b70000 result=passed
+            91 log build_finished build=b70000 result=passed
+            91 log change_landed change=E build=b70000
+            """;
+
     @TempDir
     Path directory;
 
@@ -194,6 +212,32 @@ class VerifyCommandTest {
                 directory);
 
         assertThat(listChecks(runVerify(), expectedStatus)).contains("P6 workers");
+    }
+
+    @Test
+    void acceptsBuildsThatARestoreCancelledOrDiscarded() throws IOException {
+        RecordScript.writeRecords(RESTORED_RUN, directory);
+
+        runVerify("--strict").assertSuccess();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            P6 workers | does not fund it   | 66 w2 build_started | 34 w2 build_started
+            P6 workers | does not fund it   | build=b6 | build=b0
+            P6 workers | does not fund it   | build=b6 | build=b70001
+            P6 workers | does not fund it   | 62 log change | 62 log session_closed session=w2;62 log change
+            P6 workers | does not fund it   | build=b5 head=E session=w1 | build=b5 head=E session=w2
+            P6 workers | started twice      | 67 w2 | 67 w2 build_started build=b6 tree=[F];67 w2
+            P6 workers | started twice      | 68 w1 | 65 w1 build_started build=b5 tree=[E];68 w1
+            P3 workers | released its slot  | 68 w1 | 85 w1
+            P3 workers | discarded its slot | 67 w2 | 85 w2
+            """)
+    void rejectsBadRecordAroundARestore(String check, String message, String original, String replacement)
+            throws IOException {
+        RecordScript.writeRecords(RESTORED_RUN.replace(original, replacement.replace(';', '\n')), directory);
+
+        assertThat(listChecks(runVerify(), "violated")).containsPattern(check + ": .*" + message);
     }
 
     private CommandResult runVerify(String... flags) {
