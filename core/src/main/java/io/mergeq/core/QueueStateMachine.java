@@ -1,6 +1,7 @@
 package io.mergeq.core;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,12 @@ public final class QueueStateMachine implements SubmissionView {
     @Override
     public @Nullable Submission findSubmission(ChangeId id) {
         return state.findSubmission(id);
+    }
+
+    @Override
+    public Stream<BuildRequest> streamBuildRequests(ChangeId id) {
+        PendingChange change = state.findPendingChange(id);
+        return change == null ? Stream.empty() : change.runningBuilds.stream().map(buildRequests::createRequest);
     }
 
     /** Returns the executor input of {@code build}. It is the same whenever it is requested while the build runs. */

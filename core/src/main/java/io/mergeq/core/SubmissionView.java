@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to submissions, with their payloads. It is valid only on the thread that applies commands. */
@@ -9,4 +10,7 @@ public interface SubmissionView {
     Submission findSubmission(ChangeId id);
 
     UndecidedChanges getUndecidedChanges();
+
+    /** Returns the requests of the running builds of change {@code id}. Each is created when the stream reaches it. */
+    Stream<BuildRequest> streamBuildRequests(ChangeId id);
 }

@@ -5,7 +5,9 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
+import io.mergeq.cli.TerminalText;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -25,7 +27,19 @@ public final class WorkersCommand implements Callable<Integer> {
     public Integer call() {
         ClusterStatus cluster = clientOptions.createClient().getClusterStatus();
         output.printResponse(cluster, createTable(cluster)::printRows);
+        warnOfDuplicateNames(cluster);
         return ExitStatus.SUCCESS;
+    }
+
+    private void warnOfDuplicateNames(ClusterStatus cluster) {
+        Set<String> names = new HashSet<>();
+        for (ClusterStatus.WorkerStatus worker : cluster.workers()) {
+            if (!worker.suspected() && !names.add(worker.name())) {
+                output.getErrorWriter()
+                        .println("mergeq: several sessions have the name " + TerminalText.sanitizeText(worker.name())
+                                + "; unless that worker has just restarted, give each worker its own with --name");
+            }
+        }
     }
 
     private static Table createTable(ClusterStatus cluster) {

@@ -1,10 +1,9 @@
 package io.mergeq.coordinator.control;
 
-import com.google.common.base.Utf8;
+import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Build;
 import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildSpec;
 import io.mergeq.core.BuildState;
 import io.mergeq.core.Command;
@@ -12,7 +11,6 @@ import io.mergeq.core.QueueEvent;
 import io.mergeq.core.SessionId;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.WorkerSession;
-import io.mergeq.git.GitChange;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -32,16 +30,12 @@ import org.slf4j.LoggerFactory;
  * a stale message is harmless, because a worker starts a build at most once and only under a lease.
  */
 final class BuildDispatcher {
-    /** Keeps a build request within gRPC's message limit and a worker's heap, with a head as large as a log entry. */
-    private static final int MAX_DEPENDENCY_PAYLOAD_BYTES = 8 << 20;
-
     private static final long PREEMPTION_DELAY_MS = 30_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(BuildDispatcher.class);
 
-    private final EventLoop loop;
-
     private record Attachment(SessionId session, StartRetries retries) {}
 
+    private final EventLoop loop;
     private final QueueStore store;
     private final CommandExecutor commands;
     private final Set<BuildId> oversizedBuilds = new HashSet<>();
@@ -128,22 +122,21 @@ final class BuildDispatcher {
         if (oversizedBuilds.contains(build.getId())) {
             return;
         }
-        BuildRequest request = store.createBuildRequest(build).mapPayloads(GitChange::removeAnalysis);
-        if (isOversized(request)) {
-            schedulePreemption(request);
-        } else {
-            stream.sendMessage(new CoordinatorMessage.StartBuild(build.getSpec().session(), request));
-        }
+        BuildRequestLimit.reduceRequest(store.createBuildRequest(build))
+                .ifPresentOrElse(
+                        request -> stream.sendMessage(new CoordinatorMessage.StartBuild(
+                                build.getSpec().session(), request)),
+                        () -> schedulePreemption(build));
     }
 
     /** A path that is funded again omits the dependencies that have landed since, so its request eventually fits. */
-    private void schedulePreemption(BuildRequest request) {
-        BuildId id = request.id();
+    private void schedulePreemption(Build build) {
+        BuildId id = build.getId();
         LOGGER.warn(
                 "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
                 id,
-                request.head().id(),
-                MAX_DEPENDENCY_PAYLOAD_BYTES);
+                build.getHead(),
+                BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
         oversizedBuilds.add(id);
         loop.scheduleTask(
                 PREEMPTION_DELAY_MS,
@@ -151,17 +144,6 @@ final class BuildDispatcher {
                         commands.executeCommand(new Command.PreemptBuild(id)),
                         rejection -> oversizedBuilds.remove(id),
                         error -> oversizedBuilds.remove(id)));
-    }
-
-    private static boolean isOversized(BuildRequest request) {
-        long byteCount = 0;
-        for (int index = 0;
-                index < request.changes().size() - 1 && byteCount <= MAX_DEPENDENCY_PAYLOAD_BYTES;
-                index++) {
-            byteCount +=
-                    Utf8.encodedLength(request.changes().get(index).payload().data());
-        }
-        return byteCount > MAX_DEPENDENCY_PAYLOAD_BYTES;
     }
 
     private static boolean isRunning(Build build) {

@@ -48,6 +48,7 @@ final class LeaseManager {
 
     private final Set<SessionId> expiredSessions = new LinkedHashSet<>();
     private final Set<SessionId> sessionsWithProposal = new HashSet<>();
+    private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
     private long tickCount;
     private boolean leadershipConfirmed;
 
@@ -75,6 +76,7 @@ final class LeaseManager {
             renewalTicks.remove(closed.session().id());
             renewalTimesMs.remove(closed.session().id());
             expiredSessions.remove(closed.session().id());
+            duplicateNames.recordClosing(closed.session());
         }
     }
 
@@ -88,7 +90,13 @@ final class LeaseManager {
             }
             renewalTicks.put(id, tickCount);
             renewalTimesMs.put(id, clock.getNowMs());
-            if (getSession(id).suspected()) {
+            WorkerSession session = getSession(id);
+            if (duplicateNames.recordRenewal(session)) {
+                LOGGER.warn(
+                        "Several running workers have the name {}; give each its own with --name",
+                        session.workerName());
+            }
+            if (session.suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, false));
             }
         }

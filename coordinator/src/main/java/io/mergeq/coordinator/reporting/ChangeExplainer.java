@@ -1,9 +1,13 @@
 package io.mergeq.coordinator.reporting;
 
+import com.google.common.collect.Iterators;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.VerdictDetail;
+import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.BuildRequest;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
@@ -13,6 +17,7 @@ import io.mergeq.planner.estimate.DependencySnapshot;
 import io.mergeq.planner.estimate.LandEstimate;
 import io.mergeq.planner.estimate.LandEstimator;
 import java.time.Clock;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,7 +66,10 @@ public final class ChangeExplainer {
     private ChangeExplanation explainWait(ChangeDetail change, PendingState state) {
         // The queue's time advances only with commands.
         long nowMs = Math.max(state.timeMs(), clock.millis());
-        WaitStatus status = state.status();
+        WaitStatus status =
+                state.status().reason() == WaitReason.BUILDING && hasOnlyOversizedBuilds(new ChangeId(change.id()))
+                        ? WaitStatus.OVERSIZED_BUILDS
+                        : state.status();
         DependencySnapshot snapshot = state.snapshot();
         if (snapshot == null) {
             return new ChangeExplanation(
@@ -86,6 +94,19 @@ public final class ChangeExplainer {
                                 estimate.medianAtMs(), estimate.p10AtMs(), estimate.p90AtMs(), snapshot.truncated()),
                 graph.listBlockers(),
                 graph.listNodes());
+    }
+
+    private boolean hasOnlyOversizedBuilds(ChangeId id) {
+        return service.readSubmissions(view -> {
+                    Iterator<BuildRequest> requests =
+                            view.streamBuildRequests(id).iterator();
+                    return requests.hasNext()
+                            && Iterators.all(
+                                    requests,
+                                    request -> BuildRequestLimit.reduceRequest(request)
+                                            .isEmpty());
+                })
+                .join();
     }
 
     private static String describeEvidence(ChangeDetail change, DependencySnapshot snapshot) {

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.reporting;
 
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.HoldText;
+import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.core.HoldReason;
 import io.mergeq.core.LandingPause;
 import io.mergeq.core.PendingChange;
@@ -11,7 +12,12 @@ import io.mergeq.core.VerdictRules;
 
 /** What a pending or held change waits for. */
 record WaitStatus(WaitReason reason, String summary) {
-    /** Classifies {@code change} on the state thread. */
+    static final WaitStatus OVERSIZED_BUILDS = new WaitStatus(
+            WaitReason.DEPENDENCIES,
+            "Its builds cannot start until more of its dependencies are final: their payloads exceed "
+                    + BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES + " bytes.");
+
+    /** Classifies {@code change}, on the thread that owns {@code queue}. */
     static WaitStatus of(QueueView queue, PendingChange change) {
         HoldReason hold = change.getHoldReason();
         LandingPause pause = queue.getLandingPause();

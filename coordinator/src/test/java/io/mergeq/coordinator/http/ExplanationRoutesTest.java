@@ -6,13 +6,17 @@ import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.core.BuildId;
 import io.mergeq.core.BuildKind;
 import io.mergeq.core.BuildReport;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
 import io.mergeq.core.SessionId;
+import io.mergeq.core.Submission;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -82,6 +86,22 @@ class ExplanationRoutesTest {
     void refusesAnUnknownChangeWithoutWaiting() {
         ServerFixture.assertErrorCode(
                 ErrorCode.NOT_FOUND, () -> server.client.explainChange("absent", Duration.ofSeconds(20)));
+    }
+
+    @Test
+    void namesThePayloadLimitWhileNoBuildOfTheChangeFitsIt() {
+        openSession();
+        ChangeSpec spec = new ChangeSpec(new ChangeId("large"), "author", "", List.of("x"), 1, null);
+        Payload payload =
+                new Payload("test", "x".repeat(BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES + 1), List.of());
+        server.service.applyCommand(new Command.SubmitChange(new Submission(spec, payload, "author", "")));
+        submitChange("b", "x");
+
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.SPECULATIVE, List.of()));
+        assertThat(explainChange("b").summary()).contains("cannot start", "8388608 bytes");
+
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("b"), BuildKind.PROBE, List.of()));
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUILDING);
     }
 
     private void openSession() {
