@@ -260,7 +260,7 @@ public final class AdaptivePlanner implements Planner {
                 return true;
             }
             evaluateHead(head);
-            remaining -= EDGES_PER_EVALUATION + head.getDependencies().size();
+            remaining -= EDGES_PER_EVALUATION + head.getDependencies().length;
         }
         return false;
     }
@@ -295,7 +295,8 @@ public final class AdaptivePlanner implements Planner {
                 head.everFunded ? durations.predictDurationMs(head.change, roundTimeMs) : durations.getMeanMs();
         CandidateStream stream = new CandidateStream(head, costs, durations, roundTimeMs);
         head.candidates = stream;
-        head.delayCurve.forecast = ReadinessForecast.of(head, stream.getPaths(), roundTimeMs, costs.getTimeScaleMs());
+        head.delayCurve.forecast =
+                ReadinessForecast.of(head, stream.getNewestPath(), roundTimeMs, costs.getTimeScaleMs());
         allocator.updateHead(head, stream);
         failures.scheduleCheck(head);
     }

@@ -90,7 +90,7 @@ final class BuildValuation {
                 sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
         this.confirmationNeed = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) : 0;
         if (isUncertain) {
-            for (int index = 0; index < head.getDependencies().size(); index++) {
+            for (int index = 0; index < head.getDependencies().length; index++) {
                 allIncludedClarity *= getHarmlessProbability(index);
             }
         }
@@ -121,8 +121,7 @@ final class BuildValuation {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }
-        if (path.failureCount >= MAX_SPECULATIVE_FAILURES
-                && !head.getDependencies().isEmpty()) {
+        if (path.failureCount >= MAX_SPECULATIVE_FAILURES && head.getDependencies().length > 0) {
             return 0;
         }
         double decidingProbability = path.correctedProbability * getNeedProbability(path);
@@ -135,6 +134,11 @@ final class BuildValuation {
 
     double getProbeValue() {
         return PROBE_WEIGHT * getRevealedProbability(1) * informationRate / (1 + MIN_WASTE_SHARE);
+    }
+
+    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
+    boolean hasDiminishingValues() {
+        return expectedResultCount >= 1;
     }
 
     void addPathBuild(FundedPath path) {
@@ -175,7 +179,7 @@ final class BuildValuation {
     }
 
     private double getHarmlessProbability(int dependencyIndex) {
-        Head dependency = head.getDependencies().get(dependencyIndex);
+        Head dependency = head.getDependencies()[dependencyIndex];
         ChangeBelief other = dependency.belief;
         double untested = other.getUntestedDefectProbability() + other.getUntestedConflictProbability();
         double exposure = dependency.cancelProbability;

@@ -8,7 +8,6 @@ import io.mergeq.core.BuildState;
 import io.mergeq.core.CancelReason;
 import io.mergeq.core.Command;
 import io.mergeq.planner.prior.DurationPrior;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class CandidateStream {
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final @Nullable FailureScope scope;
-    private final List<FundedPath> paths = new ArrayList<>(4);
+    private @Nullable FundedPath newestPath;
     private int nextRank;
     private @Nullable FundedPath nextPath;
     private boolean hasProbe;
@@ -101,9 +100,10 @@ final class CandidateStream {
         return worstValue;
     }
 
-    /** Returns the paths that are decided or running, and the likeliest path that is neither. */
-    List<FundedPath> getPaths() {
-        return paths;
+    /** Returns a linked list of the paths that are decided or running, and the likeliest path that is neither. */
+    @Nullable
+    FundedPath getNewestPath() {
+        return newestPath;
     }
 
     private void addRunningBuild(TrackedBuild tracked) {
@@ -156,8 +156,14 @@ final class CandidateStream {
         }
         bestPath = null;
         bestValue = hasProbe ? 0 : getValue(null);
-        for (FundedPath path : paths) {
+        for (FundedPath path = newestPath; path != null; path = path.previous) {
+            if (path.valueBound <= bestValue) {
+                continue;
+            }
             double value = path.runningCount < 2 ? getValue(path) : 0;
+            if (valuation.hasDiminishingValues()) {
+                path.valueBound = value;
+            }
             if (value > bestValue) {
                 bestValue = value;
                 bestPath = path;
@@ -168,14 +174,15 @@ final class CandidateStream {
     private FundedPath getPath(List<Head> excluded) {
         long key = Head.computePathKey(excluded);
         // A head has few paths, and selectBest visits them all anyway.
-        for (FundedPath known : paths) {
+        for (FundedPath known = newestPath; known != null; known = known.previous) {
             if (known.key == key) {
                 return known;
             }
         }
         FundedPath path = valuation.createPath(excluded, key, distribution.getScore(excluded));
         path.failed = scope != null && scope.isDecided(excluded);
-        paths.add(path);
+        path.previous = newestPath;
+        newestPath = path;
         return path;
     }
 }

@@ -5,7 +5,7 @@ import io.mergeq.planner.enumeration.JointOutcomes;
 import io.mergeq.planner.enumeration.OutcomeStream;
 import io.mergeq.planner.enumeration.StackOutcomes;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +26,7 @@ final class CorrelatedDependencies {
     private double allLandScore;
 
     CorrelatedDependencies(Head head, boolean hasStack) {
-        List<Head> dependencies = head.getDependencies();
+        Head[] dependencies = head.getDependencies();
         List<Head> suspects = new ArrayList<>(0);
 
         for (Head dependency : dependencies) {
@@ -45,7 +45,7 @@ final class CorrelatedDependencies {
                 jointOutcomes.add(SuspectGroups.createOutcomes(group));
             }
         }
-        List<DependencyOutcomes<Head>> singles = new ArrayList<>(dependencies.size());
+        List<DependencyOutcomes<Head>> singles = new ArrayList<>(dependencies.length);
         for (Head dependency : dependencies) {
             if (!ancestors.contains(dependency) && !jointMembers.contains(dependency)) {
                 DependencyOutcomes<Head> outcomes = getOutcomes(dependency);
@@ -80,7 +80,7 @@ final class CorrelatedDependencies {
         return Math.min(0, score);
     }
 
-    private void findStacks(Head head, List<Head> dependencies) {
+    private void findStacks(Head head, Head[] dependencies) {
         parents = new HashSet<>();
         ancestors = new HashSet<>();
         for (Head ancestor = head.parent; ancestor != null; ancestor = ancestor.parent) {
@@ -89,7 +89,7 @@ final class CorrelatedDependencies {
         }
         for (Head dependency : dependencies) {
             Head parent = dependency.parent;
-            if (parent != null && Collections.binarySearch(dependencies, parent, Head.QUEUE_ORDER) >= 0) {
+            if (parent != null && Arrays.binarySearch(dependencies, parent, Head.QUEUE_ORDER) >= 0) {
                 parents.add(parent);
             }
         }

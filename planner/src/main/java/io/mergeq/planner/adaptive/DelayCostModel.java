@@ -55,7 +55,6 @@ final class DelayCostModel {
 
     private final DurationPrior durations;
     private final LatencyWindow latencies;
-    private final double[] runningTotals = new double[POINT_COUNT];
 
     private double timeScaleMs = 1;
     private double tailLatencyMs = 1;
@@ -114,7 +113,7 @@ final class DelayCostModel {
             if (recomputationStep < headCount) {
                 Head head = recomputedHeads.get(recomputationStep);
                 computeForward(head);
-                remaining -= POINT_COUNT + head.getDependencies().size();
+                remaining -= POINT_COUNT + head.getDependencies().length;
             } else {
                 Head head = recomputedHeads.get(2 * headCount - 1 - recomputationStep);
                 computeBackward(head);
@@ -170,16 +169,13 @@ final class DelayCostModel {
 
     private void computeBackward(Head head) {
         double[] values = head.delayCurve.values;
-        Arrays.fill(runningTotals, 0);
         Arrays.fill(values, DESCENDANT_RATE, DESCENDANT_RATE + POINT_COUNT, 0);
-        for (Head dependent : head.dependents) {
-            double[] other = dependent.delayCurve.values;
+        // Each dependent adds its own rate to that of its descendants or of the later dependents, whichever is larger.
+        for (int index = head.dependents.size() - 1; index >= 0; index--) {
+            double[] other = head.dependents.get(index).delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
-                runningTotals[point] += other[OWN_RATE + point];
-                double rate = runningTotals[point] + other[DESCENDANT_RATE + point];
-                if (rate > values[DESCENDANT_RATE + point]) {
-                    values[DESCENDANT_RATE + point] = rate;
-                }
+                values[DESCENDANT_RATE + point] = other[OWN_RATE + point]
+                        + Math.max(values[DESCENDANT_RATE + point], other[DESCENDANT_RATE + point]);
             }
         }
     }

@@ -38,8 +38,7 @@ final class EvaluationSchedule {
         head.outdated = true;
         head.drift += drift;
         // An evaluation costs time per dependency, and one dependency among many seldom changes what is funded.
-        if (head.drift
-                > MAX_DRIFT + MAX_DRIFT_PER_DEPENDENCY * head.getDependencies().size()) {
+        if (head.drift > MAX_DRIFT + MAX_DRIFT_PER_DEPENDENCY * head.getDependencies().length) {
             markDue(head);
         }
     }

@@ -3,6 +3,7 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.BuildRecord;
 import io.mergeq.core.BuildResult;
 import io.mergeq.core.VerdictRules;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,7 @@ final class FailureScope {
     private final Set<Long> decidedPathKeys = new HashSet<>();
 
     private FailureScope(Head head, @Nullable String target) {
-        List<Head> scoped = head.getDependencies().stream()
+        List<Head> scoped = Arrays.stream(head.getDependencies())
                 .filter(dependency ->
                         target == null || dependency.change.getSpec().affectsTarget(target))
                 .toList();

@@ -2,6 +2,7 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.ChangeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One path of a head, and the builds that run it or have decided it. */
 final class FundedPath {
@@ -31,6 +32,13 @@ final class FundedPath {
     int runningCount;
     int failureCount;
     double earliestFinishMs = Double.POSITIVE_INFINITY;
+
+    /** The value of one more build of this path can no longer exceed this. */
+    double valueBound = Double.POSITIVE_INFINITY;
+
+    /** The path that the head's stream created before this one. */
+    @Nullable
+    FundedPath previous;
 
     FundedPath(List<Head> excluded, long key, double probability, double correctedProbability, double clarity) {
         this.excluded = excluded;

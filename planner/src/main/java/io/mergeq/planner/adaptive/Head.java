@@ -6,9 +6,8 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +29,8 @@ final class Head {
     final long sequence;
     final long acceptedAtMs;
     final ChangeBelief belief;
-    private final List<Head> dependencies;
-
-    private final DoubleArrayList sharedFractions;
-
+    private Head[] dependencies;
+    private double[] sharedFractions;
     final List<Head> dependents = new ArrayList<>();
     final List<TrackedBuild> builds = new ArrayList<>(2);
     final DelayCurve delayCurve = new DelayCurve();
@@ -77,7 +74,7 @@ final class Head {
     private DependencyOutcomes<Head> outcomesGivenParent;
     private DependencyOutcomes<Head> outcomes;
 
-    Head(PendingChange change, ChangeBelief belief, List<Head> dependencies, @Nullable Head parent) {
+    Head(PendingChange change, ChangeBelief belief, Head[] dependencies, @Nullable Head parent) {
         this.change = change;
         this.id = change.getId();
         this.belief = belief;
@@ -85,8 +82,10 @@ final class Head {
         this.acceptedAtMs = change.getAcceptedAtMs();
         this.urgent = change.isUrgent();
         this.dependencies = dependencies;
-        this.sharedFractions = new DoubleArrayList(dependencies.size());
-        dependencies.forEach(dependency -> sharedFractions.add(belief.getSharedFraction(dependency.belief)));
+        this.sharedFractions = new double[dependencies.length];
+        for (int index = 0; index < dependencies.length; index++) {
+            sharedFractions[index] = belief.getSharedFraction(dependencies[index].belief);
+        }
         this.parent = parent;
         this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
         this.fundingEntry = new HeadEntry(this, change.getSequence());
@@ -104,8 +103,8 @@ final class Head {
         return key;
     }
 
-    /** Returns the pending dependencies, in queue order. */
-    List<Head> getDependencies() {
+    /** Returns the pending dependencies, in queue order. The caller must not mutate the array. */
+    Head[] getDependencies() {
         if (hasResolvedDependency) {
             removeResolvedDependencies();
         }
@@ -123,7 +122,7 @@ final class Head {
     /** Drops every reference to other heads. */
     void markResolved() {
         resolved = true;
-        dependencies.clear();
+        dependencies = new Head[0];
         dependents.clear();
         builds.clear();
         candidates = null;
@@ -132,15 +131,20 @@ final class Head {
 
     /** Returns the fraction of the targets of the dependency at {@code index} that builds of this head exercise. */
     double getSharedFraction(int index) {
-        return sharedFractions.getDouble(index);
+        return sharedFractions[index];
     }
 
     int getDependencyIndex(Head dependency) {
-        List<Head> pending = getDependencies();
+        Head[] pending = getDependencies();
+        if (pending.length > MAX_LINEAR_SEARCH_SIZE) {
+            return Arrays.binarySearch(pending, dependency, QUEUE_ORDER);
+        }
         // A linear search compares references, so it reads none of the other heads.
-        return pending.size() <= MAX_LINEAR_SEARCH_SIZE
-                ? pending.indexOf(dependency)
-                : Collections.binarySearch(pending, dependency, QUEUE_ORDER);
+        int index = 0;
+        while (pending[index] != dependency) {
+            index++;
+        }
+        return index;
     }
 
     void addBuild(Build build) {
@@ -195,15 +199,13 @@ final class Head {
     private void removeResolvedDependencies() {
         hasResolvedDependency = false;
         int pendingCount = 0;
-        for (int index = 0; index < dependencies.size(); index++) {
-            Head dependency = dependencies.get(index);
-            if (!dependency.resolved) {
-                dependencies.set(pendingCount, dependency);
-                sharedFractions.set(pendingCount++, sharedFractions.getDouble(index));
+        for (int index = 0; index < dependencies.length; index++) {
+            if (!dependencies[index].resolved) {
+                dependencies[pendingCount] = dependencies[index];
+                sharedFractions[pendingCount++] = sharedFractions[index];
             }
         }
-        dependencies.subList(pendingCount, dependencies.size()).clear();
-        sharedFractions.size(pendingCount);
+        dependencies = Arrays.copyOf(dependencies, pendingCount);
     }
 
     private static boolean exceedsTolerance(double left, double right) {

@@ -4,11 +4,9 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +32,16 @@ final class HeadGraph {
 
     /** Adds {@code change}, after all of its dependencies. */
     Head addHead(PendingChange change, ChangeBelief belief) {
-        List<Head> dependencies = new ArrayList<>(change.getDependencies().size());
+        Head[] dependencies = new Head[change.getDependencies().size()];
+        int index = 0;
         for (PendingChange dependency : change.getDependencies()) {
-            dependencies.add(Objects.requireNonNull(heads.get(dependency.getId())));
+            dependencies[index++] = Objects.requireNonNull(heads.get(dependency.getId()));
         }
         PendingChange parent = change.getPendingParent();
         Head head = new Head(change, belief, dependencies, parent == null ? null : heads.get(parent.getId()));
-        dependencies.forEach(dependency -> dependency.dependents.add(head));
+        for (Head dependency : dependencies) {
+            dependency.dependents.add(head);
+        }
         heads.put(change.getId(), head);
         headsByBelief.put(belief, head);
         return head;

@@ -3,6 +3,7 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.enumeration.PathStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +17,22 @@ final class PathDistribution {
     private final double allLandScore;
 
     PathDistribution(Head head) {
-        List<DependencyOutcomes<Head>> factors =
-                new ArrayList<>(head.getDependencies().size());
+        Head[] dependencies = head.getDependencies();
+        @SuppressWarnings({"unchecked", "rawtypes"}) // Filling an array is faster than filling a list.
+        DependencyOutcomes<Head>[] factors = new DependencyOutcomes[dependencies.length];
         boolean hasStack = head.parent != null;
         int suspectCount = 0;
         double score = 0;
-        for (Head dependency : head.getDependencies()) {
+        for (int index = 0; index < dependencies.length; index++) {
+            Head dependency = dependencies[index];
             hasStack |= dependency.parent != null;
             suspectCount += dependency.suspect ? 1 : 0;
-            factors.add(dependency.getOutcomes());
+            factors[index] = dependency.getOutcomes();
             score += dependency.getOutcomes().getLandScore();
         }
         this.allLandScore = score;
         this.correlated = hasStack || suspectCount > 1 ? new CorrelatedDependencies(head, hasStack) : null;
-        this.paths = new PathStream<>(correlated == null ? factors : correlated.getFactors());
+        this.paths = new PathStream<>(correlated == null ? Arrays.asList(factors) : correlated.getFactors());
     }
 
     /** Returns the excluded dependencies of the path at {@code rank}, or null if its score is below {@code minScore}. */

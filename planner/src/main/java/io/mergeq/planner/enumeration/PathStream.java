@@ -26,7 +26,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
     /** The ascending indexes of the factors that may exclude a dependency at rank 0. */
     private final IntArrayList excludingFactors = new IntArrayList();
 
-    private @Nullable FactorOrder order;
+    private final FactorOrder order;
     private @Nullable Deviation frontier;
     private int createdCount;
     private int expandedCount;
@@ -43,6 +43,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
             }
         }
         this.bestScore = score;
+        this.order = new FactorOrder(factors);
     }
 
     @Override
@@ -91,16 +92,13 @@ public final class PathStream<T> implements OutcomeStream<T> {
     }
 
     private boolean enumerateThrough(int rank) {
-        FactorOrder factorOrder = order;
-        if (factorOrder == null) {
-            factorOrder = new FactorOrder(factors);
-            order = factorOrder;
-            offerFirstDeviation(factorOrder, null, 0);
+        if (createdCount == 0) {
+            offerFirstDeviation(null, 0);
         }
         while (enumerated.size() < rank) {
             // Successors are created only on demand, so that nested streams never look ahead of the requested rank.
             if (expandedCount < enumerated.size()) {
-                offerSuccessors(factorOrder, enumerated.get(expandedCount++));
+                offerSuccessors(enumerated.get(expandedCount++));
             }
             Deviation best = frontier;
             if (best == null) {
@@ -112,7 +110,7 @@ public final class PathStream<T> implements OutcomeStream<T> {
         return true;
     }
 
-    private void offerSuccessors(FactorOrder factorOrder, Deviation last) {
+    private void offerSuccessors(Deviation last) {
         int nextRank = last.factorRank + 1;
         offerDeviation(
                 last.previous,
@@ -121,15 +119,14 @@ public final class PathStream<T> implements OutcomeStream<T> {
                 nextRank,
                 factors.get(last.factorIndex).getLoss(nextRank));
         if (last.factorRank == 1) {
-            offerFirstDeviation(factorOrder, last.previous, last.position + 1);
+            offerFirstDeviation(last.previous, last.position + 1);
         }
-        offerFirstDeviation(factorOrder, last, last.position + 1);
+        offerFirstDeviation(last, last.position + 1);
     }
 
-    private void offerFirstDeviation(FactorOrder factorOrder, @Nullable Deviation previous, int position) {
+    private void offerFirstDeviation(@Nullable Deviation previous, int position) {
         if (position < factors.size()) {
-            offerDeviation(
-                    previous, position, factorOrder.getFactorIndex(position), 1, factorOrder.getFirstLoss(position));
+            offerDeviation(previous, position, order.getFactorIndex(position), 1, order.getFirstLoss(position));
         }
     }
 

@@ -47,11 +47,6 @@ final class Cause {
         this.priorProbability = priorProbability;
     }
 
-    /** Returns the cause that needs this conflict's partner, on the same targets. */
-    Cause createPrerequisite(double probability) {
-        return new Cause(owner, Kind.PREREQUISITE, partner, targets, probability);
-    }
-
     /** Returns the probability before the evidence of failed builds, which is 0 once the cause is ruled out. */
     double getPriorProbability() {
         return priorProbability;

@@ -33,8 +33,8 @@ public final class ChangeBelief {
     /** The conflicts and prerequisites of dependents that have this change as their partner. */
     final List<Cause> partnerCauses = new ArrayList<>();
 
-    /** For each dependency, the indexes of its targets that this change has too. */
-    final IdentityHashMap<ChangeBelief, BitSet> sharedTargets;
+    /** By dependency. */
+    final IdentityHashMap<ChangeBelief, SharedTargets> sharedTargets;
 
     /** For each group, the probability that a harmful cause of this change explains one of its failures. */
     final Map<FailureGroup, Double> blameByGroup = new LinkedHashMap<>(2);
@@ -42,11 +42,17 @@ public final class ChangeBelief {
     /** The groups that have held a failed build of this head. */
     final List<FailureGroup> ownFailureGroups = new ArrayList<>(0);
 
-    /** The prerequisites that no failed build has exercised. They are too unlikely to affect any probability. */
-    final List<Cause> dormantPrerequisites;
+    /** The possible prerequisites that no failed build has exercised. They are too unlikely to need a {@link Cause}. */
+    final List<SharedTargets> dormantPrerequisites;
+
+    /** The prior of each of the {@link #dormantPrerequisites}. */
+    double prerequisiteProbability;
 
     /** The build of the newest {@link BuildTree} that includes this change. */
     long latestTreeBuildId = -1;
+
+    /** Whether the probabilities have never been computed. */
+    boolean isNew = true;
 
     boolean hasFailedBuild;
     long mainlineIndex = Long.MAX_VALUE;
@@ -113,7 +119,7 @@ public final class ChangeBelief {
 
     /** Returns the probability that a cause of {@code dependency} that has failed a build fails one of this head. */
     public double getKnownExposure(ChangeBelief dependency) {
-        BitSet shared = Objects.requireNonNull(sharedTargets.get(dependency));
+        BitSet shared = Objects.requireNonNull(sharedTargets.get(dependency)).inDependency();
         double exposure = 0;
         for (Suspicion suspicion : dependency.suspicions) {
             exposure += suspicion.probability() * suspicion.cause().getOverlap(shared);
@@ -123,7 +129,9 @@ public final class ChangeBelief {
 
     /** Returns the fraction of the targets of {@code dependency} that builds of this head exercise. */
     public double getSharedFraction(ChangeBelief dependency) {
-        return (double) Objects.requireNonNull(sharedTargets.get(dependency)).cardinality()
+        return (double) Objects.requireNonNull(sharedTargets.get(dependency))
+                        .inDependency()
+                        .cardinality()
                 / dependency.spec.targets().size();
     }
 

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +66,7 @@ public final class OutcomeModel {
         ChangeSpec spec = change.getSpec();
         ChangeBelief belief = new ChangeBelief(spec, change.getDependencies().size(), staleBeliefs);
         beliefs.put(spec.id(), belief);
+        targetIndex.addChange(belief);
         belief.flakeProbability = priors.getFlakeProbability(spec);
         belief.repeatFlakeProbability = belief.flakeProbability;
         List<PendingChange> dependencies = change.getDependencies();
@@ -83,28 +83,26 @@ public final class OutcomeModel {
                 belief,
                 belief.allTargets,
                 Math.max(defectProbability / 3, defectProbability - conflictProbability)));
-        IdentityHashMap<ChangeBelief, TargetIndex.SharedTargets> sharedTargets =
-                targetIndex.addChange(belief, dependencies.size());
         for (int index = 0; index < dependencies.size(); index++) {
             ChangeBelief dependency =
                     Objects.requireNonNull(beliefs.get(dependencies.get(index).getId()));
-            TargetIndex.SharedTargets shared = sharedTargets.get(dependency);
+            SharedTargets shared = belief.sharedTargets.get(dependency);
             if (shared == null) {
                 // One of the two affects every target.
-                shared = new TargetIndex.SharedTargets(dependency.allTargets, belief.allTargets);
+                shared = new SharedTargets(dependency, dependency.allTargets, belief.allTargets);
+                belief.sharedTargets.put(dependency, shared);
             }
-            belief.sharedTargets.put(dependency, shared.inDependency());
             if (index >= dependencies.size() - partnerCount) {
-                BitSet targets = shared.inDependent();
                 belief.addCause(new Cause(
-                        belief, Cause.Kind.CONFLICT, dependency, targets, conflictProbability / partnerCount));
+                        belief,
+                        Cause.Kind.CONFLICT,
+                        dependency,
+                        shared.inDependent(),
+                        conflictProbability / partnerCount));
+                belief.dormantPrerequisites.add(shared);
             }
         }
-        // A separate loop keeps the conflicts, which are read far more often, adjacent in memory.
-        double prerequisiteProbability = priors.getPrerequisiteProbability() / partnerCount;
-        for (Cause conflict : belief.causes.subList(1, belief.causes.size())) {
-            belief.dormantPrerequisites.add(conflict.createPrerequisite(prerequisiteProbability));
-        }
+        belief.prerequisiteProbability = priors.getPrerequisiteProbability() / Math.max(1, partnerCount);
         return belief;
     }
 
@@ -129,7 +127,7 @@ public final class OutcomeModel {
             return;
         }
         BuildTree tree = createTree(build);
-        head.dormantPrerequisites.removeIf(cause -> cause.isActiveIn(tree));
+        head.dormantPrerequisites.removeIf(shared -> !tree.containsChange(shared.dependency()));
         forEachChangeInTree(head, tree, (change, exercisedTargets) -> {
             for (Cause cause : change.causes) {
                 if (cause.isActiveIn(tree)) {
@@ -176,7 +174,7 @@ public final class OutcomeModel {
         group.addFailure(head, group.failureMask == 0 ? flakeProbability : repeatProbability, candidates);
     }
 
-    /** Brings every belief up to date, and passes each recomputed one to {@code listener}. */
+    /** Brings every belief up to date, and passes each recomputed one to {@code listener}, unless it is new. */
     public void updateBeliefs(Consumer<ChangeBelief> listener) {
         continueUpdate(Long.MAX_VALUE, listener);
     }
@@ -189,7 +187,10 @@ public final class OutcomeModel {
             if (!belief.isResolved()) {
                 remaining -= 1 + belief.causes.size();
                 belief.recomputeProbabilities();
-                listener.accept(belief);
+                if (!belief.isNew) {
+                    listener.accept(belief);
+                }
+                belief.isNew = false;
             }
         }
         return staleBeliefs.isEmpty();
@@ -221,9 +222,9 @@ public final class OutcomeModel {
     private static void forEachChangeInTree(
             ChangeBelief head, BuildTree tree, BiConsumer<ChangeBelief, BitSet> consumer) {
         for (ChangeBelief dependency : tree.dependencies()) {
-            BitSet shared = head.sharedTargets.get(dependency);
+            SharedTargets shared = head.sharedTargets.get(dependency);
             if (shared != null) {
-                consumer.accept(dependency, shared);
+                consumer.accept(dependency, shared.inDependency());
             }
         }
         consumer.accept(head, head.allTargets);
@@ -242,10 +243,16 @@ public final class OutcomeModel {
 
     private static void collectCandidates(
             ChangeBelief change, BitSet failedTargets, BuildTree tree, List<Cause> candidates) {
-        change.dormantPrerequisites.removeIf(cause -> {
-            boolean isExercised = cause.getOverlap(failedTargets) > 0 && cause.isActiveIn(tree);
+        change.dormantPrerequisites.removeIf(shared -> {
+            boolean isExercised =
+                    shared.inDependent().intersects(failedTargets) && !tree.containsChange(shared.dependency());
             if (isExercised) {
-                change.addCause(cause);
+                change.addCause(new Cause(
+                        change,
+                        Cause.Kind.PREREQUISITE,
+                        shared.dependency(),
+                        shared.inDependent(),
+                        change.prerequisiteProbability));
             }
             return isExercised;
         });
