@@ -41,21 +41,26 @@ record Refund(String failedBuild, List<String> cancelledBuilds, List<String> fun
         return refunds;
     }
 
-    int countUnspentSlots() {
-        return Math.max(0, cancelledBuilds.size() - fundedBuilds.size());
+    int countUnspentSlots(BuildTimes times) {
+        return cancelledBuilds.size() - listRespendingTimesMs(times).size();
     }
 
     /** Returns the time, on the workers, until the cancelled builds had stopped and as many new builds had started. */
     long computeDurationMs(BuildTimes times) {
-
         long failedAtMs = Objects.requireNonNull(times.stoppedAtMs().get(failedBuild));
-        return Stream.concat(
-                                cancelledBuilds.stream().map(times.stoppedAtMs()::get),
-                                fundedBuilds.stream()
-                                        .limit(cancelledBuilds.size())
-                                        .map(times.startedAtMs()::get))
-                        .filter(Objects::nonNull)
-                        .reduce(failedAtMs, Math::max)
+        // A build that was cancelled before it started has no stop time.
+        Stream<Long> stopTimesMs =
+                cancelledBuilds.stream().map(times.stoppedAtMs()::get).filter(Objects::nonNull);
+        return Stream.concat(stopTimesMs, listRespendingTimesMs(times).stream()).reduce(failedAtMs, Math::max)
                 - failedAtMs;
+    }
+
+    /** Returns the start times of the first new builds that started, at most one for each cancelled build. */
+    private List<Long> listRespendingTimesMs(BuildTimes times) {
+        return fundedBuilds.stream()
+                .map(times.startedAtMs()::get)
+                .filter(Objects::nonNull)
+                .limit(cancelledBuilds.size())
+                .toList();
     }
 }

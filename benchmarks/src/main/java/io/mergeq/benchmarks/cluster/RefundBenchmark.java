@@ -1,5 +1,6 @@
 package io.mergeq.benchmarks.cluster;
 
+import com.google.common.base.Verify;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
@@ -86,8 +87,9 @@ public final class RefundBenchmark implements Callable<Integer> {
                         .mapToInt(refund -> refund.cancelledBuilds().size())
                         .max()
                         .orElseThrow());
-                unspentCount +=
-                        refunds.stream().mapToInt(Refund::countUnspentSlots).sum();
+                unspentCount += refunds.stream()
+                        .mapToInt(refund -> refund.countUnspentSlots(times))
+                        .sum();
             }
             System.out.printf(
                     Locale.ROOT,
@@ -109,17 +111,17 @@ public final class RefundBenchmark implements Callable<Integer> {
                         .map(id -> createRequest(id, listTargets(id), DEFECTIVE_DURATION_S, List.of())));
         awaitIdleQueue(clients.get(0));
         List<String> targets = listTargets(defectiveId);
+        List<SubmitRequest> batch = new ArrayList<>();
+        batch.add(createRequest(defectiveId, targets, DEFECTIVE_DURATION_S, List.of(Defect.of(targets.get(0)))));
+        for (int index = 0; index < dependentCount; index++) {
+            batch.add(createRequest(
+                    defectiveId + "-" + index, List.of(targets.get(index)), DEPENDENT_DURATION_S, List.of()));
+        }
+        // With separate requests, the defective build could fail before the last dependents were accepted.
         clients.get(0)
-                .submitChange(
-                        createRequest(defectiveId, targets, DEFECTIVE_DURATION_S, List.of(Defect.of(targets.get(0)))));
-        submitConcurrently(
-                clients,
-                IntStream.range(0, dependentCount)
-                        .mapToObj(index -> createRequest(
-                                defectiveId + "-" + index,
-                                List.of(targets.get(index)),
-                                DEPENDENT_DURATION_S,
-                                List.of())));
+                .submitChanges(batch)
+                .results()
+                .forEach(result -> Verify.verify(result.error() == null, "%s was rejected", result));
         return awaitIdleQueue(clients.get(0));
     }
 
