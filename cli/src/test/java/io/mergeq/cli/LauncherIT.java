@@ -23,4 +23,12 @@ class LauncherIT {
 
         assertThat(result.standardError()).contains("café: no such file");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-Xmx512m", "-XX:MaxHeapSize=512m", "-Xms1g", "-XX:+UseG1GC"})
+    void acceptsMemoryOptionsForCoordinator(String javaOptions) {
+        CommandProcess.startMergeq(Map.of("MERGEQ_JAVA_OPTS", javaOptions), "coordinator", "--help")
+                .waitForResult()
+                .assertSuccess();
+    }
 }
