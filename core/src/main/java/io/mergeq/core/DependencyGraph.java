@@ -18,6 +18,7 @@ final class DependencyGraph {
 
     private final Map<ChangeId, PendingChange> changes = new LinkedHashMap<>();
     private final Map<String, List<PendingChange>> changesByTarget = new HashMap<>();
+    private final Map<String, Set<PendingChange>> changesByAuthor = new HashMap<>();
 
     private long edgeCount;
 
@@ -27,6 +28,10 @@ final class DependencyGraph {
 
     Collection<PendingChange> getChanges() {
         return Collections.unmodifiableCollection(changes.values());
+    }
+
+    Collection<PendingChange> getChangesByAuthor(String author) {
+        return Collections.unmodifiableCollection(changesByAuthor.getOrDefault(author, Set.of()));
     }
 
     @Nullable
@@ -50,6 +55,9 @@ final class DependencyGraph {
                     .add(change);
         }
         changes.put(spec.id(), change);
+        changesByAuthor
+                .computeIfAbsent(spec.author(), unused -> new LinkedHashSet<>())
+                .add(change);
     }
 
     /**
@@ -58,6 +66,10 @@ final class DependencyGraph {
      */
     void removeChange(PendingChange change) {
         changes.remove(change.getId());
+        changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
+            authorChanges.remove(change);
+            return authorChanges.isEmpty() ? null : authorChanges;
+        });
         omissions.removeChange(change);
         for (String target : change.getSpec().targets()) {
             List<PendingChange> affectingChanges = Objects.requireNonNull(changesByTarget.get(target));

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable replicated state, shared by the managers of one state machine. */
@@ -66,6 +67,15 @@ final class QueueState implements QueueView {
     @Override
     public Collection<PendingChange> getPendingChanges() {
         return graph.getChanges();
+    }
+
+    @Override
+    public List<PendingChange> listChangesByAuthor(String author) {
+        Stream<PendingChange> heldChanges = getMainline().getHeldChanges().stream()
+                .filter(change -> change.getSpec().author().equals(author));
+        return Stream.concat(heldChanges, graph.getChangesByAuthor(author).stream())
+                .sorted(PendingChange.QUEUE_ORDER)
+                .toList();
     }
 
     @Override

@@ -43,6 +43,9 @@ public interface QueueView {
     @Nullable
     PendingChange findUndecidedChange(ChangeId id);
 
+    /** Returns the pending and the held changes of {@code author} in queue order, without reading other pending changes. */
+    List<PendingChange> listChangesByAuthor(String author);
+
     /** Returns the pending and the held changes in queue order. */
     default Collection<PendingChange> getPendingAndHeldChanges() {
         List<PendingChange> heldChanges = getMainline().getHeldChanges();

@@ -64,6 +64,8 @@ final class ReferenceModel {
     /** Checks the invariants that hold between transitions. */
     void checkInvariants(QueueView queue) {
         assertThat(getIds(queue.getPendingChanges())).isEqualTo(filterPending(specs.keySet()));
+        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(filterPending(specs.keySet()));
+        assertThat(queue.listChangesByAuthor("other")).isEmpty();
         for (PendingChange change : queue.getPendingChanges()) {
             assertThat(getIds(change.getDependencies())).isEqualTo(filterPending(dependencies.get(change.getId())));
         }

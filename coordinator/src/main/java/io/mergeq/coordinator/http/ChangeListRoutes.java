@@ -11,7 +11,9 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.Page;
 import io.mergeq.core.FinalState;
+import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -71,10 +73,10 @@ record ChangeListRoutes(QueueService service) {
             return List.of();
         }
         long firstSequence = Objects.requireNonNullElse(cursor.position(), 0L);
-        return queue.getPendingAndHeldChanges().stream()
+        Collection<PendingChange> changes =
+                filter.author() == null ? queue.getPendingAndHeldChanges() : queue.listChangesByAuthor(filter.author());
+        return changes.stream()
                 .filter(change -> change.getSequence() >= firstSequence)
-                .filter(change -> filter.author() == null
-                        || filter.author().equals(change.getSpec().author()))
                 .filter(change -> filter.target() == null || change.getSpec().affectsTarget(filter.target()))
                 .limit(limit)
                 .map(ChangeMapper::toSummary)

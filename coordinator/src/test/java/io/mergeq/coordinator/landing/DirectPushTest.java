@@ -166,6 +166,9 @@ class DirectPushTest {
         assertThat(queue.getMainline().getLastRewrite().oldCommit()).isEqualTo(removedCommit);
         assertThat(queue.getChange("affected").getHoldReason()).isEqualTo(HoldReason.MAINLINE_REWRITTEN);
         assertThat(queue.getChange("other").getHoldReason()).isNull();
+        assertThat(queue.getView()
+                        .listChangesByAuthor(queue.getChange("other").getSpec().author()))
+                .containsExactlyElementsOf(queue.getView().getPendingAndHeldChanges());
 
         queue.runBuilds();
         assertThat(queue.getChange("affected").getHoldReason()).isNull();
