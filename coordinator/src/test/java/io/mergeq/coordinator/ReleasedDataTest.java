@@ -1,0 +1,85 @@
+package io.mergeq.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.mergeq.api.ApiJson;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.coordinator.backup.RestoredQueue;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Starts a coordinator on data that commit c6d56b6 wrote, which must never be regenerated. Each archive has a Raft directory
+ * with a snapshot and later entries, a backup of the same state, and that release's responses. Landing is paused and the
+ * budget is 0.
+ */
+class ReleasedDataTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"simulated, false", "simulated, true", "git, false", "git, true"})
+    void servesWhatTheReleaseServed(String mode, boolean restoresBackup) throws IOException {
+        extractArchive(Path.of("src/test/resources/storage/format-1", mode + "-cluster.zip"));
+        ClusterDefinition cluster = ClusterDefinition.createOnFreePorts(1, 1);
+        CoordinatorConfig config = createConfig(cluster, mode.equals("git"));
+        if (restoresBackup) {
+            CoordinatorStorage.archiveStorage(config, ".old");
+            try (RestoredQueue queue =
+                    RestoredQueue.loadBackup(directory.resolve("backup.zip"), config, Clock.systemUTC())) {
+                CoordinatorStorage.createStorage(config, queue.getStore());
+            }
+        }
+
+        JsonNode expected =
+                ApiJson.MAPPER.readTree(directory.resolve("expected.json").toFile());
+        try (CoordinatorNode unused = CoordinatorNode.start(config)) {
+            QueueClient client = new QueueClient(cluster.createClientConfig(), Duration.ofSeconds(60));
+            assertThat(convertToJson(client.getEvents(0, expected.get("events").size(), Duration.ZERO))
+                            .get("events"))
+                    .isEqualTo(expected.get("events"));
+            for (JsonNode change : expected.get("changes")) {
+                assertThat(convertToJson(client.getChange(change.get("id").asText())))
+                        .isEqualTo(change);
+            }
+        }
+    }
+
+    /** The repository does not exist, so the lander cannot change the state. */
+    private CoordinatorConfig createConfig(ClusterDefinition cluster, boolean hasRepository) throws IOException {
+        Path file = directory.resolve("coordinator.yaml");
+        cluster.createCoordinatorConfig(0, directory).save(file);
+        String clusterId =
+                Files.readString(directory.resolve("raft/identity")).replaceAll("(?s).*cluster=(\\S+).*", "$1");
+        Files.writeString(
+                file,
+                Files.readString(file).replace(cluster.clusterId(), clusterId)
+                        + (hasRepository ? "repository:\n  url: " + directory.resolve("absent.git") + "\n" : ""));
+        return CoordinatorConfig.load(file);
+    }
+
+    private void extractArchive(Path file) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(file);
+                Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+            for (Path entry : entries.skip(1).toList()) {
+                Files.copy(entry, directory.resolve(entry.toString().substring(1)));
+            }
+        }
+    }
+
+    private static JsonNode convertToJson(Object response) throws IOException {
+        return ApiJson.MAPPER.readTree(ApiJson.formatJson(response));
+    }
+}
