@@ -23,6 +23,8 @@ record EventRoutes(QueueService service) {
     /** An event can list thousands of targets or dependencies, so the event count alone does not bound a page's size. */
     private static final int MAX_PAGE_ELEMENT_COUNT = 200_000;
 
+    private static final int CHARACTERS_PER_ELEMENT = 100;
+
     void registerRoutes(ApiRouter router) {
         router.addGet("/v1/events", this::getEvents);
     }
@@ -71,7 +73,9 @@ record EventRoutes(QueueService service) {
                     + funded.build().assumesNotLanded().size();
         }
         return event instanceof QueueEvent.ChangeAccepted accepted
-                ? accepted.spec().targets().size()
+                ? accepted.spec().targets().stream()
+                        .mapToInt(target -> 1 + target.length() / CHARACTERS_PER_ELEMENT)
+                        .sum()
                 : 0;
     }
 }

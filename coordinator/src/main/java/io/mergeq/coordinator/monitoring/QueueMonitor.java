@@ -85,7 +85,7 @@ public final class QueueMonitor implements AutoCloseable {
     private void readNewEvents() throws CursorExpiredException {
         long lastSequence = service.getHistory().getLastEventSequence();
         cursor = Math.max(cursor, lastSequence - MAX_BACKLOG);
-        for (long remainingCount = lastSequence - cursor; remainingCount > 0; remainingCount -= PAGE_SIZE) {
+        while (cursor < lastSequence) {
             for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
                 cursor++;
                 // A restarted node applies old log entries again.

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.storage;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.FinalChange;
+import io.mergeq.core.HeapSizes;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import io.mergeq.protocol.storage.EventCodec;
@@ -11,13 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * The event log, and a permanent copy of its control events. One thread appends; any thread reads. Expiry depends only
  * on the event count, so replicas agree on it no matter when each deletes its expired rows.
  */
 final class EventTable {
+    private static final int ROWS_PER_SCAN = 32;
+    private static final long MAX_PAGE_BYTES = 32 << 20;
+
     private final KeyValueStore store;
     private final FinalChangeTable changes;
     private final long retainedEventCount;
@@ -50,10 +53,24 @@ final class EventTable {
     }
 
     List<LoggedEvent> readEvents(long afterSequence, int limit) throws CursorExpiredException {
-        long expectedCount = Math.min(limit, lastSequence - afterSequence);
-        if (expectedCount <= 0) {
-            return List.of();
+        long maxCount = Math.min(limit, lastSequence - afterSequence);
+        List<LoggedEvent> events = new ArrayList<>();
+        long byteCount = 0;
+        while (events.size() < maxCount) {
+            for (byte[] row :
+                    scanRows(afterSequence + events.size(), Math.min(ROWS_PER_SCAN, maxCount - events.size()))) {
+                LoggedEvent logged = decodeEvent(afterSequence + events.size() + 1, row);
+                events.add(logged);
+                byteCount += Math.max(row.length, HeapSizes.estimateBytes(logged.event()));
+                if (byteCount >= MAX_PAGE_BYTES) {
+                    return events;
+                }
+            }
         }
+        return events;
+    }
+
+    private List<byte[]> scanRows(long afterSequence, long expectedCount) throws CursorExpiredException {
         long startSequence = afterSequence + 1;
         List<byte[]> values = store.scanValues(
                 HistoryKeys.EVENTS.createKey(startSequence),
@@ -67,9 +84,7 @@ final class EventTable {
             throw new StoredFormatException("history is corrupt: expected " + expectedCount + " events after sequence "
                     + afterSequence + ", found " + values.size());
         }
-        return IntStream.range(0, values.size())
-                .mapToObj(index -> decodeEvent(startSequence + index, values.get(index)))
-                .toList();
+        return values;
     }
 
     Page<LoggedEvent> listControlEvents(long cursor, int limit) {

@@ -26,7 +26,10 @@ public interface HistoryReader {
     /** Returns up to {@code count} of the latest outcomes, oldest first; fewer if they exceed {@link #MAX_RECENT_OUTCOME_BYTES}. */
     List<ChangeOutcome> getRecentOutcomes(int count);
 
-    /** Returns up to {@code limit} consecutive events that follow {@code afterSequence}; 0 reads from the first. */
+    /**
+     * Returns up to {@code limit} consecutive events that follow {@code afterSequence}; 0 reads from the first. A page of
+     * large events can end early, but is empty only at the end of the log.
+     */
     List<LoggedEvent> readEvents(long afterSequence, int limit) throws CursorExpiredException;
 
     /** Returns the sequence of the oldest retained event, or 1 if there is no event. */

@@ -6,6 +6,8 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.LandingIntent;
 import io.mergeq.core.MainlineEvent;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Searches the event log for a landing intent, from the newest event back to the latest direct push. */
@@ -21,7 +23,11 @@ final class IntentSearch {
         while (endSequence > minSequence) {
             int count = (int) Math.min(EVENT_PAGE_SIZE, endSequence - minSequence);
             endSequence -= count;
-            for (LoggedEvent logged : Lists.reverse(history.readEvents(endSequence, count))) {
+            List<LoggedEvent> events = new ArrayList<>();
+            while (events.size() < count) {
+                events.addAll(history.readEvents(endSequence + events.size(), count - events.size()));
+            }
+            for (LoggedEvent logged : Lists.reverse(events)) {
                 if (logged.event() instanceof MainlineEvent.MainlineUpdated) {
                     return Optional.empty();
                 }

@@ -22,9 +22,10 @@ class HistoryMemoryTest {
 
     private final KeyValueStore store = new InMemoryKeyValueStore();
     private final FinalChangeTable table = new FinalChangeTable(store);
+    private final EventTable eventTable = new EventTable(store, table, 100);
 
     @AutoClose
-    private final HistoryBuffer buffer = new HistoryBuffer(table, new EventTable(store, table, 100), 4_096);
+    private final HistoryBuffer buffer = new HistoryBuffer(table, eventTable, 4_096);
 
     @BeforeEach
     void addLargeChanges() {
@@ -53,5 +54,14 @@ class HistoryMemoryTest {
                 .hasSize(32)
                 .isSorted()
                 .endsWith(CHANGE_COUNT - 1L);
+    }
+
+    @Test
+    void pageOfLargeEventsEndsEarly() throws CursorExpiredException {
+        buffer.flushWrites();
+
+        assertThat(eventTable.readEvents(2, CHANGE_COUNT))
+                .map(LoggedEvent::sequence)
+                .containsExactly(3L, 4L, 5L, 6L);
     }
 }

@@ -23,12 +23,7 @@ public final class BuildModel {
 
     private BuildModel() {}
 
-    /** Parses the payloads of {@code request}; an invalid one throws an {@link IllegalArgumentException}. */
-    public static SimulatedBuild computeBuild(BuildRequest request) {
-        return computeBuild(request, change -> SimulationSpec.fromPayload(change.payload()));
-    }
-
-    /** Takes each change's ground truth from {@code getSpec}, for callers that have already parsed it. */
+    /** Takes each change's ground truth from {@code getSpec}. */
     public static SimulatedBuild computeBuild(
             BuildRequest request, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
         SimulationSpec head = getSpec.apply(request.head());

@@ -90,7 +90,9 @@ class BuildModelTest {
         List<BuildRequest.TreeChange> tree = IntStream.range(0, specs.length)
                 .mapToObj(index -> new BuildRequest.TreeChange(new ChangeId("c" + index), specs[index].toPayload()))
                 .toList();
-        return BuildModel.computeBuild(new BuildRequest(
-                new BuildId(1), BuildKind.SPECULATIVE, ordinal, List.of("t1", "t2", "t3"), tree, landed));
+        return BuildModel.computeBuild(
+                new BuildRequest(
+                        new BuildId(1), BuildKind.SPECULATIVE, ordinal, List.of("t1", "t2", "t3"), tree, landed),
+                change -> SimulationSpec.fromPayload(change.payload()));
     }
 }
