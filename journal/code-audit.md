@@ -51,6 +51,79 @@ UUIDs on one target, until 6,100 were final. These are single runs on a busy mac
 | Peak resident memory of a restart, with a 2 GiB heap of which about 90 MB stay live | 2.2 GB | 1.1 GB |
 | Largest of three event pages with `limit=10000` | 43 MB | 9 MB |
 
+## Fixed: a stall after the planner skipped its backlog
+
+`PlannerReplica.copyStore` rebuilt the planner but requested no round, so the changes in the skipped entries waited for an
+unrelated event. `PlannerReplicaTest.plansARoundAfterItSkipsItsBacklog` failed before the fix.
+
+## Fixed: collections that were bounded in number but not in bytes
+
+| Collection | Old bound | Added bound |
+| --- | --- | --- |
+| Pending changes | 20,000 | Half of the heap, at admission: `queue_full` |
+| Request bodies in flight | 256 | 64 MiB for those above 256 KiB: `overloaded` |
+| `HistoryBuffer` | 4,096 each of writes, changes and events | 64 MiB each |
+| The outcomes from which the planner relearns | 5,000 | 256 MiB |
+| A page of events from the table | The caller's limit | 32 MiB |
+
+`HeapSizes` estimates the bytes. The state machine only counts them, so log entries apply as before. The limit follows `-Xmx`
+because a setting would have to be kept in step with it, and its default would have restricted clusters with a larger heap.
+Text alone is a poor measure: a distinct short target costs about 330 bytes in the two graphs and the planner.
+
+Single runs with the default heap of 2 GiB, each followed by a snapshot and a restart:
+
+| Load | Coordinators | Result on 203817a | Live heap (MB), and after the restart |
+| --- | --- | --- | --- |
+| 4,000 targets of 1,000 characters, 6 clients | 3 | `queue_full` after 108 changes | 608, 599 |
+| The same outside Latin-1, 64 clients | 1 | `queue_full` after 110 | 1,050, 1,049 |
+| 20,000 short distinct targets | 1 | `queue_full` after 91 | 647, 646 |
+| 600 of the first kind, each cancelled | 1 | All accepted | 56, 83 |
+
+On 006316f, one coordinator under the first kind reached 2.5 GB resident, and 700 submissions had not ended after 8 minutes.
+The first attempt had only the first four bounds and passed its unit tests, but the last load then ended in an
+`OutOfMemoryError` at the restart: `QueueMonitor` read 1,000 events at once.
+
+## Fixed: oversized builds and shared worker names
+
+`explain` said that a build was running although it was too large to send. It now names the limit. The wait is finite, since the
+request fits once the dependencies are final, which the change needs anyway. Finishing the build with a message was rejected:
+a coordinator of the previous release may have sent it, and only its worker knows that it has stopped.
+
+Two running workers with one name get a warning from the leader and from `mergeq workers`. Refusing the second would make a
+replaced machine wait for its predecessor's lease, and would stop fleets that work today.
+
+## Fixed: verify after a restore
+
+Commit 789986d dropped from every check each unfunded run before a restore, and each run that a restore cancelled. Now every
+run is checked. One may lack its funding only if its number is above the backup's last and below the next epoch's first, the
+backup did not close its session, and it started before the restore but after every run whose report the backup holds. It must
+also stop before the next epoch's first build starts. The log does not record the backup's time, so an unfunded start between
+the last report and the backup can still pass. On a real cluster that was backed up under load, all 338 runs were accepted.
+
+## Checked against c6d56b6
+
+The log stores commands, so `OmissionIndex` and the narrower re-evaluation of 3939f93 must not change any transition.
+`RandomReplay` generates stacks, probes, holds, lost builds, direct pushes, intents and snapshot round trips. Run it with the
+core jar of each version, and compare the output:
+
+```sh
+java -cp core/target/test-classes:MERGEQ_CORE_JAR io.mergeq.core.RandomReplay 0 20000
+```
+
+All 20,000 seeds, about 20 million commands, gave the same transitions and states on c6d56b6 and 006316f.
+`ReplayCompatibilityTest` keeps the checksum of the first 100. They caught four of five planted bugs. The fifth changed only 12
+of 2,000 seeds, and got its own case in `FailureTest`.
+
+400 of these streams also ran through a RocksDB store with buffers of 2, 40 and 4,096 items. Other threads applied them to a
+lagging `QueueCopy`, read events, and wrote and loaded 951 snapshots. Nothing differed.
+
+Clusters of one and three coordinators, simulated and on git, were written by c6d56b6. They were then started, and restored from
+that release's backup, on 17a7105. They served the same events, and finished their pending and held changes.
+`ReleasedDataTest` keeps the two one-node clusters.
+
+Reading found no fault in 7b75379, e6f21cc, 8de8803, 9a19536 or b37996d. A peer postpones a snapshot for at most 30 minutes
+after its interval has ended.
+
 ## Checked against the source of SOFAJRaft 1.4.1
 
 | Assumption | Source | Result |
@@ -119,9 +192,14 @@ Retries are disabled on every channel, and every unary call has a deadline.
 `CoordinatorConfig.withLimits` and `Credentials.isPeerToken` had no caller in the product. The identical lines that remain in
 `CoordinatorConfig` and `ClusterDefinition` are copy methods of records.
 
+In `core`, `protocol`, `worker` and the coordinator's `control` and `storage`, `BuildRequestLimit` was split from
+`BuildDispatcher`, `RetainedItems` replaced two eviction loops, and one overload of `BuildModel.computeBuild` had no caller in the
+product. `ActivityLog` keeps its own `formatEnum`, so that a simulated worker need not initialize `ApiJson`.
+
 ## Known weaknesses
 
-- Pending changes are limited in number but not in bytes. Several hundred submissions of 4 MiB would fill the default heap.
+- The limit on pending bytes omits builds, and a branch's size is unknown at its admission. Each coordinator applies the limit
+  of its own heap, so all need the same `-Xmx`.
+- A build that is too large to send holds its slot for 30 s.
 - Rebuilding the planner decodes every build of 5,000 outcomes. `cluster up` still took 20 s on the history described above.
 - A request of 30 MiB was accepted by three coordinators on a busy machine, but was followed by an election.
-- Two running workers with one name are accepted without a warning.

@@ -11,7 +11,7 @@ declarations and for method names without a verb or a noun.
 | `remove-user` edited `users.yaml` whatever `credentials.users_file` said, so it succeeded and left the token valid | Reading, then a test | It edits the file that the coordinator reads |
 | `verify` left the worker checks `unchecked` | A cluster. It had been seen in git mode, but the mode was irrelevant: with `MERGEQ_CONFIG` set, no directory was searched | The default is the cluster directory that holds the client configuration |
 | `verify` on a worker's data directory failed on a `.jsonl` file of the repository | A cluster | It skips the checkouts. The depth limit had hidden them only from higher directories |
-| After a restore, `verify` reported P6 as violated for a build that ran after the backup | A cluster | It omits unfunded runs that started before a restore, and runs that the restore cancelled. A real unfunded start before the backup is now missed too |
+| After a restore, `verify` reported P6 as violated for a build that ran after the backup | A cluster | It omits unfunded runs that started before a restore, and runs that the restore cancelled. That missed real violations, and was [replaced](code-audit.md#fixed-verify-after-a-restore) |
 | `?author=100%` listed every change: Javalin drops a parameter that it cannot decode | curl | Status 400. Jetty's `decodeString`, the first attempt, is lenient too; `decodeUtf8To` is strict |
 | One `internal` error among `unavailable` ones made an outage non-retryable, which ends `submit --wait` | Reading, then a test | `internal` is the result only if every coordinator reports it |
 | Jetty's own status 503 became `in_progress`, the first code with that status, on which a client does not fail over | Reading; only the mapping is tested | An explicit mapping |
@@ -26,7 +26,7 @@ were refused.
 ## Structure
 
 - The simulator's `Scheduler` repeated `VirtualEventLoop`, and is gone. The event logs of three profiles stayed byte-identical.
-  BENCH
+  The effect on its speed was not measured.
 - Split: `WorkerCheck` into one class per promise; `ResponsePrinter` into `ChangePrinter`, `QueuePrinter` and two methods of
   `OutputOptions`; `StoredSettingsCheck` from `ClusterUpCommand`; `ServerSettings` from `HttpServer`; `ChangeReader` from
   `ChangeRoutes`; `FaultGoals` and `RecordDirectory` from the fault commands, which had called each other.

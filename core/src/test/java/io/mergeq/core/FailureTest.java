@@ -116,4 +116,16 @@ class FailureTest {
             queue.finishBuild(queue.fundBuild("b", BuildKind.PROBE), BuildResult.FAILED, "x");
         }
     }
+
+    @Test
+    void failureLimitDecidesAsSoonAsTheDependencyOnTheFailedTargetLands() {
+        queue.submitChange("other", "z");
+        queue.submitChange("head", "y", "z");
+        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "z");
+        assertThat(queue.findVerdict("head")).isNull();
+
+        queue.landChange("other");
+
+        assertThat(queue.findFailureReason("head")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
 }
