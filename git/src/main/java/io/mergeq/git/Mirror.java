@@ -2,12 +2,14 @@ package io.mergeq.git;
 
 import static io.mergeq.git.MirrorFiles.MAINLINE_REF;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -97,8 +99,15 @@ public final class Mirror {
     /** Fetches {@code commits} with their history, unless all of it is present. */
     public void fetchCommits(Collection<String> commits) throws GitException {
         repairIfDamaged();
-        if (!containsCommits(commits)) {
-            runWithMainlineLock(() -> fetchMissingCommits(commits));
+        // Git downloads a requested commit again unless a ref reaches it, so complete ones are not requested.
+        Set<String> absentCommits = findAbsentCommits(commits);
+        if (!absentCommits.isEmpty()) {
+            runWithMainlineLock(() -> fetchMissingCommits(absentCommits));
+        }
+        // An interrupted fetch can leave a commit without its trees.
+        Set<String> otherCommits = Sets.difference(Set.copyOf(commits), absentCommits);
+        if (!containsCommits(otherCommits)) {
+            runWithMainlineLock(() -> fetchMissingCommits(otherCommits));
         }
     }
 
@@ -133,6 +142,16 @@ public final class Mirror {
 
     ObjectFiles getObjectFiles() {
         return files.getObjects();
+    }
+
+    private Set<String> findAbsentCommits(Collection<String> commits) throws GitException {
+        if (commits.isEmpty()) {
+            return Set.of();
+        }
+        // For an absent object, the line is its id and then "missing".
+        GitResult result =
+                uncheckedGit.runUnchecked(joinLines(commits), List.of("cat-file", "--batch-check=%(objectname)"));
+        return Sets.difference(Set.copyOf(commits), result.output().lines().collect(Collectors.toSet()));
     }
 
     /** Returns false if another thread has fetched {@code commits} meanwhile. */

@@ -35,6 +35,33 @@ class MirrorTest {
     }
 
     @Test
+    void doesNotRequestCompleteCommitAgain() throws IOException {
+        String first = remote.createBranch("first", Map.of("a", "1")).commit();
+        mirror.fetchCommits(List.of(first));
+        // The remote refuses a request for a commit that it has pruned.
+        remote.getRemoteGit().runCommand("branch", "-D", "first");
+        remote.getRemoteGit().runCommand("gc", "--prune=now");
+        List<String> commits =
+                List.of(first, remote.createBranch("second", Map.of("b", "2")).commit());
+        mirror.fetchCommits(commits);
+
+        assertThat(mirror.containsCommits(commits)).isTrue();
+    }
+
+    @Test
+    void completesCommitOfInterruptedFetch() throws IOException {
+        String first = remote.createBranch("first", Map.of("a", "1")).commit();
+        String content =
+                remote.getRemoteGit().runCommand("cat-file", "commit", first).output();
+        mirror.getGit().runWithInput(content, "hash-object", "-w", "-t", "commit", "--stdin");
+        List<String> commits =
+                List.of(first, remote.createBranch("second", Map.of("b", "2")).commit());
+        mirror.fetchCommits(commits);
+
+        assertThat(mirror.containsCommits(commits)).isTrue();
+    }
+
+    @Test
     void refusesStaleTipOfShallowRemote() throws IOException {
         mirror.fetchMainline();
         remote.pushToMainline(Map.of("a", "1"));

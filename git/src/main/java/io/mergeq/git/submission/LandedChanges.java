@@ -30,8 +30,11 @@ final class LandedChanges {
         this.queueMainline = queueMainline;
         String forkPoint = reader.findForkPoint(branch);
         fetchedIds = readChangeIds(reader, branch, forkPoint, fetchedMainline);
-        for (String mergeBase : branch.mergeBases()) {
-            mergedIds.addAll(readChangeIds(reader, branch, forkPoint, mergeBase));
+        // mergedIds is a subset of fetchedIds.
+        if (!fetchedIds.isEmpty()) {
+            for (String mergeBase : branch.mergeBases()) {
+                mergedIds.addAll(readChangeIds(reader, branch, forkPoint, mergeBase));
+            }
         }
     }
 
