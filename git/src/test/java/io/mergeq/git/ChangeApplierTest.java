@@ -99,6 +99,24 @@ class ChangeApplierTest {
     }
 
     @Test
+    void renameKeepsEditOnMainline() throws IOException {
+        String base = remote.checkOutRevision("main");
+        remote.getCloneGit().runCommand("mv", "--", "README", "-read me");
+        GitChange change = new GitChange("rename", remote.commitAndPush("rename", "Rename"), List.of(base));
+        remote.pushToMainline(Map.of("README", "edited"));
+        String commit = applyChange(change);
+
+        assertThat(mirror.getGit()
+                        .runCommand("ls-tree", "-z", "--name-only", commit)
+                        .splitFields())
+                .containsExactly("-read me");
+        assertThat(mirror.getGit()
+                        .runCommand("cat-file", "blob", commit + ":-read me")
+                        .output())
+                .isEqualTo("edited");
+    }
+
+    @Test
     void mergeReadsNoOldHistory() throws IOException {
         mirror.fetchMainline();
         String oldCommit = remote.pushToMainline(Map.of());

@@ -95,7 +95,7 @@ final class LandingFixture implements LandingQueue {
         return leaderMirrorDirectory;
     }
 
-    private void startLeader(Mirror mirror) {
+    void startLeader(Mirror mirror) {
         leaderMirrorDirectory = mirror.getDirectory();
         TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
         // Every step finds the poll interval elapsed.

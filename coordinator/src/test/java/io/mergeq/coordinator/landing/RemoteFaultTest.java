@@ -3,6 +3,8 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.FailureReason;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.testing.GitHttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +91,23 @@ class RemoteFaultTest {
         queue.runLander();
 
         queue.assertFailed("d", FailureReason.PUSH_REJECTED, "y/d holds a secret");
+    }
+
+    @Test
+    void backsOffWhileHttpRemoteRefusesRequests() throws IOException {
+        try (GitHttpServer server = new GitHttpServer(queue.remote)) {
+            queue.runStep();
+            queue.startLeader(Mirror.open(queue.getLeaderMirrorDirectory(), server.getUrl()));
+            server.setRateLimited(true);
+            assertBacksOff("429");
+            server.setRateLimited(false);
+            server.setPasswordRevoked(true);
+            assertBacksOff("Authentication failed");
+            assertThat(queue.getMainline().getRemoteError()).doesNotContain(GitHttpServer.SECRET);
+
+            server.setPasswordRevoked(false);
+            assertRecovers();
+        }
     }
 
     @Test

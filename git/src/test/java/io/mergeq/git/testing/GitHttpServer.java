@@ -24,6 +24,7 @@ public final class GitHttpServer implements AutoCloseable {
     private final TestRemote remote;
     private final Set<String> commandLines = ConcurrentHashMap.newKeySet();
     private volatile boolean passwordRevoked;
+    private volatile boolean rateLimited;
 
     public GitHttpServer(TestRemote remote) throws IOException {
         this.remote = remote;
@@ -47,6 +48,11 @@ public final class GitHttpServer implements AutoCloseable {
         passwordRevoked = revoked;
     }
 
+    /** Sets whether every request gets status 429. */
+    public void setRateLimited(boolean limited) {
+        rateLimited = limited;
+    }
+
     /** Returns the command lines that the descendants of this process had during any accepted request. */
     public Set<String> getCommandLines() {
         return Set.copyOf(commandLines);
@@ -58,6 +64,10 @@ public final class GitHttpServer implements AutoCloseable {
     }
 
     private void runBackend(HttpExchange exchange) throws IOException {
+        if (rateLimited) {
+            exchange.sendResponseHeaders(429, -1);
+            return;
+        }
         ProcessHandle.current()
                 .descendants()
                 .forEach(process -> process.info().commandLine().ifPresent(commandLines::add));
