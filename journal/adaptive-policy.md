@@ -135,3 +135,20 @@ trust in slack (55.4) made no clear difference.
 | Protect nearly finished builds from preemption | 52.3 |
 
 A regression on 264 runs, with 64 terms perturbed at random, found no effect beyond the noise.
+
+On `scale-10x` seeds 1 to 8 (p99 54.0), a window of 10,000 latencies instead of 1,000 gave 54.0, and a reserve of 0.8% gave 53.9.
+
+### Under scarcity
+
+On `peak` seed 1, the 39.9 build minutes per change divide into the landing build (17.2), probes (6.1), wrong paths that were
+preempted (4.4), finished (3.4) or refuted (2.8), changes that do not land (3.1), and right paths that decided nothing (2.8).
+Of the slowest 2% of landings, 27% wait for a sound change whose right build flaked. That share is 64% at 1,500 an hour and 71% on
+`low-budget`, which suggested more hedging when slots are dear, or an exact count of the descendants that a flake delays.
+
+On seeds 1 to 8, either seemed to gain 4 to 7% on `low-budget`, and up to 4% on `overload`. It was noise. Seeds 31 to 46, at `bd26122`:
+
+| Variant | `peak` | `low-budget` | `overload` | `bursts` | `drift` | `flaky-targets` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged (kept) | 52.6 | 76.5 | 111.8 | 69.5 | 65.9 | 62.6 |
+| Tail price exponent 0.35, and half as much delay value again for hedges | 52.9 | 75.5 | 110.6 | 70.1 | 66.7 | 63.4 |
+| Exact sums over all descendants, scaled by 0.6 | 53.0 | 76.6 | 111.4 | 69.1 | 65.5 | 64.0 |

@@ -80,6 +80,30 @@ No gain came from integer heap handles or cached exposures (8516530), an identit
 heads, or an unrolled backward pass. Huge pages and the serial collector changed little. Moving work into the planner's
 constructor would have met the target without making anything faster, because the benchmark does not time the constructor.
 
+## Work that grew with the square of a head's paths
+
+Listing a cold round's commands showed that about a tenth of the heads get 14 builds each, and the others one or two. After each
+build, a head valued all its paths again. Values only fall once one result is expected, so a path's last value now bounds its next.
+Mean times relative to 6edcea2, interleaved as above; two runs of the same code differ by about 5%. Latency did not change on
+32 runs of `peak`, `opaque` and `sparse`.
+
+| Change | 300 heads | 3,000 heads |
+| --- | --- | --- |
+| Dependencies in an array | 1.02 | 1.00 |
+| Prerequisite causes created on demand, and one map of shared targets. The constructor also takes 7% less time | 0.98 | 0.96 |
+| Factor keys computed with the stream, while the factors are in the cache | 0.96 | 0.95 |
+| Bounds on path values | 0.92 | 0.87 |
+| No notification for a belief's first computation; factors in an array | 0.87 | 0.88 |
+| The backward pass as one recurrence | 0.87 | 0.90 |
+
+On an idle machine, five alternating runs gave 0.86, 0.89, 1.07, 0.89 and 0.86 ms at c6d56b6, and 0.49, 0.49, 0.46, 0.44 and 0.50 ms
+at bd26122. With 3,000 heads they gave 15.7, 18.6, 15.7, 13.9 and 18.2 ms, and 8.2, 8.9, 7.1, 7.1 and 7.8 ms.
+
+Three prototypes for the larger round were dropped: preparing a new head's second path while its data is in the cache (3%),
+all delay curves in one array (2%), and linked entries in the target index, which leave less garbage between heads (1%).
+Together they gained 7% and slowed the constructor by more milliseconds than that. The round is bound by the latency of the
+shared cache and of memory: on one virtual machine, the same code took 7.6 ms and, three minutes later, 14.9 ms.
+
 ## Sweeps of a long queue
 
 With 10,000 pending changes, reads on the cluster had a p99 of 36 to 52 ms for five of six kinds. The sweep period is 5% of the
