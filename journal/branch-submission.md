@@ -38,5 +38,18 @@ the diff 17 ms, the pin 36 ms and the fetch 331 ms. Of the fetch, 157 ms was git
 that check three times: in a separate fetch of the mainline, in the fetch of the branch, and before the trial merge. The first
 and the third are now skipped. They were removed together, so their separate gains are unknown.
 
-A graph that lists all 200,000 paths, as the Bazel recipe's does, is 8 MB and took 1.8 to 4.8 s to parse at a load average
-near 90. The goal is out of reach with such a command.
+Commits c6d56b6 and 483c9e1 ran alternately on another such machine, with seeds 41 to 43:
+
+| Load | Commit | p50, ms | p99, ms | Maximum, ms |
+| --- | --- | --- | --- | --- |
+| `--rate 3 --changes 100` | c6d56b6 | 382, 370, 360 | 828, 807, 757 | 915, 822, 796 |
+| | 483c9e1 | 313, 300, 286 | 429, 433, 391 | 541, 502, 403 |
+| `--rate 10 --changes 200` | c6d56b6 | 367, 342, 352 | 1,036, 909, 808 | 1,460, 1,253, 1,274 |
+| | 483c9e1 | 305, 295, 293 | 509, 390, 439 | 580, 416, 505 |
+
+The cost is 2.5% more CPU time for the whole benchmark. The default 300 submissions on 10 shared cores gave a p99 of 712 ms. On 12
+cores, two of them saturated by busy loops, and while another cluster cloned a large repository, it was 1,786 ms.
+
+What remains is mostly git's connectivity check, 174 ms of a median of 485 ms in the run on 10 cores. It marks every file of the
+base tree, whatever the size of the change. Git skips it for a promisor remote, which would also hide the damage that
+[the repair](mirror-repair.md) must find. `git fetch-pack` has no check, but does not speak HTTP. Neither was built.

@@ -1,0 +1,61 @@
+# Real repositories over HTTP and SSH
+
+## Problem
+
+Every test and benchmark used a generated repository at a local path. So I submitted the latest pull requests of two public
+repositories to copies on loopback servers: lighttpd with `git http-backend` and a password, and OpenSSH with and without
+`AcceptEnv GIT_PROTOCOL`. Neither has a targets file, so each change depended on all earlier ones.
+
+## Faults
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| The documented first `submit` failed after 10 s, because the clone took 40 s | A submission waits for the clone | `BranchSubmissionTest` |
+| `submit` never returned if the remote took over 2 s to fail: each `in_progress` restarted the retry timeout | The timeout runs from the first error | `FailoverTransportTest` |
+| The URL's password was an argument of `git-remote-http`, which any user or sandboxed build can read | A credential helper in the mirror | `HttpRemoteTest` |
+| Errors repeated a password with an unencoded `/` or space | The URL is refused without being quoted | `RepositoryOptionsTest` |
+| Each build downloaded all of its assumed changes again | Only absent commits are requested | `MirrorTest` |
+
+For the password, `http.extraHeader` would save a round trip, but allows only basic authentication. The plain `store` helper erases
+the password after one refusal.
+
+Git omits a requested commit only if a ref reaches it, and mirrors fetch changes by id. In a queue of 88 changes a fetch grew to
+1,326 objects, and the packs caused a full repack. Fetching 60 Django changes as a worker does, in three alternating runs:
+
+| Requested commits | Total, s | Last fetch, s | New packs | Growth |
+| --- | --- | --- | --- | --- |
+| All | 16.8, 16.2, 16.2 | 0.37, 0.40, 0.40 | 48 | 43 MB |
+| Absent ones (chosen) | 7.4, 7.5, 7.5 | 0.14, 0.14, 0.14 | 0 | 5 MB |
+
+The cost is a second connectivity check, for the commits that were present. A ref per change would avoid it, but needs cleanup on
+every worker, and refs are what a power loss leaves pointing at missing objects.
+
+## Results
+
+Commit d1dd61f, one run each, both at once on 10 shared cores, with a budget of 4 and a trivial build command:
+
+| | django/django over HTTP | git/git over SSH |
+| --- | --- | --- |
+| Commits, files, refs | 35,000, 7,100, 30,000 | 83,000, 4,900, 4,500 |
+| First `submit --wait`, with the clones | 55 s | 97 s |
+| The next five | 3.8 to 4.4 s | 3.9 to 4.4 s |
+| Accepted submission, median and maximum | 1.0 and 1.7 s | 1.0 and 2.3 s |
+| Passed build with fetch, merges and checkout, median | 1.3 s | 1.1 s |
+| `mergeq logs` | 0.4 s | 0.4 s |
+| From `resume` to an empty queue | 24 s for 88 changes | 11 s for 42 changes |
+| Landed, conflicting, empty, refused | 79, 14, 33, 0 | 44, 10, 10, 2 |
+
+Each landed tree equals `git merge-tree` of its parent and the pull request. Each failed change conflicts with the final mainline or
+adds nothing to it, except one whose commits were all in an earlier change that did not land. Accepting such a branch
+could undo the earlier change's later commits, so it still fails at once.
+
+## Gaps that remain
+
+- A push to Django took 0.9 s, most of it in the server's `rev-list` over all refs. `receive.hideRefs = refs/pull` on the server
+  took a pin from 1.08 to 0.56 s.
+- An SSH connection took 0.3 s, and 0.02 s with `ControlMaster`. mergeq does not set it, which would override the user's SSH command.
+- Each conflict ends a push, because a change fails only after the other one has landed. Those 88 changes needed no new build.
+- A branch with 53 merge bases took 21 s to submit, of which git's merge takes 5 s. Each base also cost one `git log`, which is now
+  skipped unless a related change has landed; I did not time it again.
+- Two branches with 100,000 commits of their own were fetched for 45 s before they were refused.
+- No hosted service and no TLS was tried.
