@@ -28,15 +28,17 @@ Lazy evaluation and other work inside the planner then took the state thread to 
 | 8 ms pause goal, 512 MiB initial heap, tenuring threshold 1, huge pages | 28.1 | 3.0 s | 1,186 MiB |
 | 768 MiB young generation, tenuring threshold 1, huge pages | 26.8 | 0.5 s | 1,471 MiB |
 
-Pause time varies sixfold and the p99 hardly moves, so pauses no longer set it. The workers' flags were not varied.
+Pause time varies sixfold and the p99 hardly moves, so I concluded that pauses no longer set it. That held only while
+the planner shared the state thread: see below. The workers' flags were not varied.
 
-## What remains
+## Cascades
 Changes land in cascades: one replay showed 1,850 landings between two progress lines 5 s apart, against about 30 in the
 adjacent intervals. A cascade is one transition, which blocks the state thread. This fits the landing p99, which equalled
-the maximum in all three published runs, but I did not time single transitions. Options not built:
+the maximum in all three runs of 68c719f. One cascade of 390 landings took 165 ms, of which 72 went to reading every build
+of every dependent.
 
-- Run the planner on its own thread, with its own copy of the queue. It would take half the work off the state thread.
-- Land at most about 100 changes per transition, and write their history rows in one batch.
+Landing at most about 100 changes per transition was not built. The log stores commands, so it would change the effect of
+entries that a release has already written.
 
 `baseline`, with `best-first`, had lower tails in the one run that it completed. It landed a quarter as many changes in the
 sample, and it stalled for many seconds at the start of every run.
@@ -50,8 +52,65 @@ collector. Together, `cluster-load --warmup 45 --duration 25`, seeds 101 to 103,
 | c6d56b6 | 21.8, 50.3, 30.5 | 60, 79, 69 | 39 to 44% | 1.8 to 2.0 | 865 to 1,040 |
 | 006316f | 12.8, 13.8, 12.0 | 27, 28, 21 | 21% | 2.2 to 2.4 | 1,424 to 1,479 |
 
+### Each change by itself
+The same command, seeds 21 to 23, with the variants in rotation on 12 cores of a busy machine. Compare the rows only with each
+other. Each of the first six rows adds one change to the row above it.
+
+| Variant | Acknowledgement p99 (ms) | Result to landed p99 (ms) | Leader's state thread (%) | Gain in the medians |
+| --- | --- | --- | --- | --- |
+| 6f28956: before | 64, 148, 50 | 188, 283, 122 | 51, 55, 54 | |
+| 3939f93: `OmissionIndex`, counts in the ledger | 56, 88, 48 | 85, 297, 83 | 49, 50, 50 | Landing 188 to 85 ms; 4 points of the thread |
+| e6f21cc: history on its own thread (71be0b5), and the clock sample | 31, 46, 71 | 47, 100, 131 | 44, 49, 46 | 4 points; latency within the noise |
+| ab454bf: Shenandoah and huge pages | 31, 34, 34 | 110, 176, 64 | 45, 48, 46 | Acknowledgement 46 to 34 ms |
+| 7b75379: clients before the planner, start backoff | 25, 37, 22 | 52, 70, 37 | 43, 54, 38 | Landing 110 to 52 ms |
+| 832a8d7: the planner's own thread | 19, 16, 83 | 31, 40, 224 | 24, 25, 24 | 19 points; 25 to 19 ms and 52 to 40 ms |
+| 832a8d7 with G1 | 33, 23, 36 | 40, 48, 54 | 27, 21, 20 | Shenandoah alone: 33 to 19 ms |
+| 832a8d7 without huge pages | 18, 16, 20 | 49, 41, 28 | 27, 24, 22 | Huge pages alone: none |
+
+- No single change reaches the acknowledgement goal. It needs both the planner's thread and Shenandoah.
+- Shenandoah costs the leader 0.3 cores and 380 MiB of resident memory (medians of 1,259 against 880).
+- Huge pages were expected to save TLB misses, and show no gain that three runs can resolve. They stay only because the
+  published figures include them.
+- I have no explanation for the third run of 832a8d7. The virtual cores waited 0.9 s for their host in that run, against 48
+  and 17 s in the last two runs of e6f21cc.
+
+### The collector on small machines and on JDK 25
+`cluster-load --profile peak --rate 10 --workers 2 --warmup 40 --duration 30`, seeds 11 to 13, with all five nodes and the
+client on two cores, at 7ffe06d. No request failed, and no JVM printed a warning to the benchmark's output.
+
+| | Acknowledgement p50 (ms) | p99 (ms) | Leader's resident memory (MiB) |
+| --- | --- | --- | --- |
+| JDK 17, G1 | 26, 30, 28 | 102, 119, 96 | 313 to 345 |
+| JDK 17, Shenandoah | 31, 39, 30 | 100, 111, 114 | 490 to 500 |
+| JDK 25, Shenandoah | 33, 43, 32 | 94, 129, 107 | 510 to 561 |
+
+The difference is too small to choose the collector by core count. A worker takes 113 MiB on JDK 25 and 102 on 17.
+
+The first flags had a fault. The JVM refuses a `SoftMaxHeapSize` above the heap limit, so `MERGEQ_JAVA_OPTS=-Xmx512m` kept a
+coordinator from starting. The launcher now sets the soft limit only with the default heap limit.
+
+### Rebuilding the planner
+A restart took 20 s after 6,100 changes with up to 1,000 dependencies each, and the rebuild decodes every build of 5,000
+outcomes. I planned a decoder that skips the paths. At 006316f, with 5,000 such changes, `cluster up` took 5.9 s and the next
+change landed 0.4 s later. The decoding took 1.9 s on the planner's thread, in parallel with the rest of the start, and
+skipping the paths would save at most 0.8 s of that. It was not built. This is one run, on other data than the 20 s.
+
+### A backlog that drains slowly
+After a [fault test](real-process-faults.md), 8,000 pending changes drained at under 250 a minute for 6 minutes at speedup
+20, half the rate of a simulated backlog of 3,000. I suspected the coordinator. `mergeq workload generate peak
+--changes-per-hour 80000 --hours 0.1 --seed 7` gives a backlog of 8,038, which I both simulated and replayed at 006316f:
+
+| Workload minutes | 0 to 30 | 30 to 60 | 60 to 90 | 90 to 120 |
+| --- | --- | --- | --- | --- |
+| Landed in the simulator | 370 | 98 | 396 | 494 |
+| Landed on the cluster | 373 | 102 | 387 | 523 |
+| Probes among the cluster's new builds | 53% | 56% | 36% | 18% |
+
+Both land about 230 a minute at speedup 20, so the policy sets the rate: it spends 42% of those builds on probes. The fault
+test itself was not repeated.
+
 ## Saturation
-400 submissions a second are sustained and 800 are not. The bottleneck is the leader's state thread, 97% busy at 800: planning
+At 822b93d, 400 submissions a second are sustained and 800 are not. The bottleneck is the leader's state thread, 97% busy at 800: planning
 rounds take 53% of it, the planner's observation of transitions 15%, sending starts 15% and the state machine 10%. Two things
 worsen under overload. Preparation reaches its 100 ms limit, so most planning runs in one piece again. And two thirds of the
 starts' cost is in answers to heartbeats, which resend each build that the heartbeat did not list.
@@ -62,14 +121,20 @@ starts' cost is in answers to heartbeats, which resend each build that the heart
 - It then gave 263 ms for 143 slots. Each preemption lowered the slot price, so the allocator stopped after 3% of the budget
   and waited for those builds to stop. Preempting for every better waiting candidate gives 35 to 41 ms at p50 for all 200.
   The first figure is from a busier machine, but the workers' logs show the change: 250 ms of small steps became one step.
+- The 200 dependents were separate requests, which raced the 250 ms defective build. On a busy machine one trial refunded only
+  171 slots. In that form, single runs gave a slowest trial of 92 ms at c6d56b6 and 298 ms at 006316f (p50 47 and 53), and with
+  `--one-target` 119 and 101 ms (p50 74 and 59). A trial is now one batch, and every trial refunds 200.
+- A new build that never started counted as a respent slot. It now counts as unspent; no run has had one.
+- With `--one-target` the first failure refunds about 158 slots. That is no race: the planner keeps the other builds in case
+  the failure was a flake, and the confirming failure refunds them. A trial reports the slower of the two refunds.
 
 ## The dispatch p99 of 315 to 479 ms
 Those figures included the start of cold JVMs. On a busy machine, each `baseline` worker started nothing for 128 to 187 ms after
 its first build. After a 45 s warm-up on an idle machine, `baseline` had a dispatch p99 of 6 ms.
 
-`cluster-load` now prints a p50 of 13 to 32 ms for the same measure, often more than the whole path from a result to a landing. It
-subtracts the queue's clock from a worker's wall clock, so I suspect that the queue's clock lags by a constant in each
-term. The figure is therefore not published.
+`cluster-load` then printed a p50 of 13 to 32 ms for the same measure, often more than the whole path from a result to a landing.
+It subtracts the queue's clock from a worker's wall clock, and the queue's clock lagged for a whole term by the duration of a
+JVM's first peer call. e6f21cc samples again after a slow answer, which took the p50 from between 11 and 21 ms to between 4 and 6.
 
 ## Replay
 One submission per round trip allows 55 a second at the 18 ms median of the run on 1,000 machines, which needed 67. Replay

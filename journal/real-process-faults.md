@@ -42,4 +42,5 @@ builds, 3,451 landings and 54 s without a quorum, with every slot returned. That
 `failover` at the default speedup, at `b06e479`: kill 0.96 s median and 1.49 s worst; pause 1.63 s and 2.49 s.
 `random --seconds 270 --speedup 60 --timing-divisor 4` passed with seeds 2 and 3 (67 and 62 faults).
 The 30-minute run with seed 1 passed after the first fix. Its backlog of about 8,000 changes took 15 minutes to drain, at
-fewer than 250 changes a minute for the first 6, against an arrival rate of 400. The cause is not known.
+fewer than 250 changes a minute for the first 6, against an arrival rate of 400. The simulator
+[drains such a backlog as slowly](cluster-speed.md#a-backlog-that-drains-slowly).
