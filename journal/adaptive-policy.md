@@ -152,3 +152,29 @@ On seeds 1 to 8, either seemed to gain 4 to 7% on `low-budget`, and up to 4% on 
 | Unchanged (kept) | 52.6 | 76.5 | 111.8 | 69.5 | 65.9 | 62.6 |
 | Tail price exponent 0.35, and half as much delay value again for hedges | 52.9 | 75.5 | 110.6 | 70.1 | 66.7 | 63.4 |
 | Exact sums over all descendants, scaled by 0.6 | 53.0 | 76.6 | 111.4 | 69.1 | 65.5 | 64.0 |
+
+### Pooled probes
+
+On imported histories, the slowest landings follow a burst on one target that holds several conflicts. Each hides the later ones,
+and a probe tests none. A probe also yields only 0.3 bits, so group testing promised more: replace it by a path that includes a
+random subset of the young, untested dependencies. Twelve older ranges of three histories gave:
+
+| Variant | p50 / p99 |
+| --- | --- |
+| Unchanged, and with one constant moved by 0.1% | 37.2 / 59.2 and 37.0 / 58.6 |
+| Heads with one target; pools with a total risk of 0.2 and of 0.45 | 37.6 / 58.4 and 37.3 / 57.9 |
+| Heads with up to three targets, risk 0.2; up to five, risk 0.1 | 38.7 / 59.7 and 39.7 / 62.1 |
+
+With every change on one target (100 an hour, budget 100, 16 seeds), where pooling should gain most, p99 rose from 66.5 to 90 or
+more. The likely cause, not confirmed, is that a pool is a path, which any verdict can refute, while a probe always finishes. Dropped.
+
+## Evaluation with ten seeds
+
+The targets are medians of ten seeds, and `scale-10x` had been evaluated on three. The policy's rules are unchanged, so the
+differences below come from seeds and rounding. Commit `8d526e9`, the reference generator, seeds 101 to 110:
+
+| Profile | p99 | Range | Required |
+| --- | --- | --- | --- |
+| `peak` | 50.7 (p50 37.6) | 47.9 to 57.0 | 58 (39) |
+| `scale-10x` | 57.0 | 51.9 to 73.7 | 60 |
+| 300 an hour | 29.9, for 74.5 build minutes | 28.8 to 34.7 | 30 for 75 |
