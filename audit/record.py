@@ -22,6 +22,8 @@ class Record:
     quorum_losses: list[Json] = field(default_factory=list)
     # worker, start and end of each interval in which a worker was paused or dead.
     worker_outages: list[Json] = field(default_factory=list)
+    # node, file_count and is_repaired (`git fsck` passed again) for each damage to a git mirror.
+    mirror_repairs: list[Json] = field(default_factory=list)
     # Nodes that exited without a signal from the audit, and waits that timed out.
     liveness_errors: list[str] = field(default_factory=list)
     # Each coordinator's event log after the run.

@@ -2,12 +2,24 @@
 
 from dataclasses import dataclass, field
 
-from audit.checks import budget, controls, dispatch, executions, landing, quorum, reads, repository, verdicts, writes
+from audit.checks import (
+    budget,
+    controls,
+    dispatch,
+    executions,
+    landing,
+    lists,
+    quorum,
+    reads,
+    repository,
+    verdicts,
+    writes,
+)
 from audit.checks.history import History
 from audit.checks.promises import Promise
 from audit.record import Record
 
-MODULES = [budget, controls, dispatch, executions, landing, quorum, reads, repository, verdicts, writes]
+MODULES = [budget, controls, dispatch, executions, landing, lists, quorum, reads, repository, verdicts, writes]
 
 
 @dataclass

@@ -21,6 +21,7 @@ class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
+        self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
         self.accepted = self._index_events("change", "change_accepted")
         self.resolved = self._index_events("change", *FINAL_TYPES)
         self.landed = self._index_events("change", "change_landed")
@@ -43,7 +44,7 @@ class History:
         return [event for event in self.events if event["type"] in types]
 
     def select_requests(self, *operations: str) -> list[Json]:
-        return [request for request in self.record.requests if request["operation"] in operations]
+        return [request for request in self.requests if request["operation"] in operations]
 
     def get_delivery_time(self, event: Json) -> float:
         """Returns an upper bound of the event's commit time. Its time_s is only a lower bound."""
@@ -58,6 +59,17 @@ class History:
     def share_target(self, first_change: str, second_change: str) -> bool:
         first, second = (self.accepted[change]["targets"] for change in (first_change, second_change))
         return "*" in first or "*" in second or not set(first).isdisjoint(second)
+
+
+def split_batch(request: Json) -> list[Json]:
+    """Returns one submit request for each change that a batch's response acknowledges."""
+    if (request["operation"], request["status"]) != ("submit_batch", 200):
+        return []
+    return [
+        {**request, "operation": "submit", "subject": body["id"], "body": body, "response": result}
+        for body, result in zip(request["body"]["changes"], request["response"]["results"])
+        if "error" not in result
+    ]
 
 
 def list_runs(worker: str, lines: list[Json]) -> list[Json]:

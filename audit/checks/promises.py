@@ -27,6 +27,8 @@ class Promise(Enum):
     RESPONSE_CONTENT = "http-api: states, counts and list order agree with the log"
     BUILD_STATE = "http-api: a change shows the state and result of its builds"
     IDEMPOTENT = "http-api: a repeated id succeeds with the same content, and only with that"
+    BATCH = "http-api: a batch enters in order, in one commit; an invalid change refuses all of it"
+    LIST_FILTERS = "http-api: a filtered list has exactly the matching changes of one instant"
     CANCEL = "http-api: a cancellation's response agrees with the final state"
     REQUESTED_CANCEL = "http-api: only a request or a supersession cancels a change"
     ACCESS = "http-api: a submitter's or worker's token cannot cancel others' changes or use controls"
@@ -46,6 +48,7 @@ class Promise(Enum):
     ENVIRONMENT = "builds: the command gets its change's id and no token"
     EXIT_STATUS = "builds: a result agrees with the command's exit status"
     BUILD_LOG = "builds: a served log is that build's output"
+    MIRROR_REPAIR = "recovery: a node repairs its damaged git mirror"
     LIVENESS = "recovery: no node exits by itself, and the queue empties after the faults"
 
 

@@ -32,7 +32,7 @@ def get_cursor_range(history: History, request: Json) -> tuple[float, float]:
 
 
 def check_real_time_order(history: History) -> Cases:
-    requests = sorted(history.record.requests, key=lambda request: request["end"])
+    requests = sorted(history.requests, key=lambda request: request["end"])
     ranges = [get_cursor_range(history, request) for request in requests]
     ends = [request["end"] for request in requests]
     observed_cursors = list(accumulate((lower for lower, _ in ranges), max, initial=0.0))

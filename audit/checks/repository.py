@@ -48,4 +48,10 @@ def check_commits(history: History) -> Cases:
         yield Promise.TESTED_FILES, execution["exit_status"] == 0 and not difference, evidence
 
 
-CHECKS = [check_mainline, check_commits]
+def check_mirror_repairs(history: History) -> Cases:
+    for repair in history.record.mirror_repairs:
+        if repair["file_count"]:
+            yield Promise.MIRROR_REPAIR, repair["is_repaired"], repair
+
+
+CHECKS = [check_mainline, check_commits, check_mirror_repairs]

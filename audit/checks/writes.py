@@ -18,6 +18,25 @@ def check_submissions(history: History) -> Cases:
             yield Promise.IDEMPOTENT, status == expected_status, request
 
 
+def check_batches(history: History) -> Cases:
+    for request in history.select_requests("submit_batch"):
+        changes = request["body"]["changes"]
+        ids = [change["id"] for change in changes]
+        acceptable_ids = [change for change in ids if change != request["subject"]]
+        if any(target.isspace() for change in changes for target in change["targets"]):
+            yield Promise.BATCH, request["status"] != 200 and history.accepted.keys().isdisjoint(ids), request
+        elif 200 <= request["status"] < 429:
+            results = [(result["id"], "error" in result) for result in request["response"].get("results", [])]
+            first, last = history.accepted[acceptable_ids[0]], history.accepted[acceptable_ids[-1]]
+            entered_ids = [
+                change
+                for change, event in history.accepted.items()
+                if first["cursor"] <= event["cursor"] <= last["cursor"] and event["time_s"] == first["time_s"]
+            ]
+            expected_results = [(change, change == request["subject"]) for change in ids]
+            yield Promise.BATCH, results == expected_results and entered_ids == acceptable_ids, (entered_ids, request)
+
+
 def check_cancellations(history: History) -> Cases:
     intent_members = {change for event in history.select_events("landing_begun") for change in event["changes"]}
     requested = set()
@@ -50,4 +69,4 @@ def check_errors(history: History) -> Cases:
             yield Promise.ERRORS, request["status"] != 500 and "retry_after_ms" in request["response"], request
 
 
-CHECKS = [check_submissions, check_cancellations, check_errors]
+CHECKS = [check_submissions, check_batches, check_cancellations, check_errors]

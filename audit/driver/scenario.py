@@ -18,9 +18,15 @@ from audit.driver.common_load import operate_controls, read_state, send_forbidde
 from audit.driver.context import Context
 from audit.driver.coordinator_faults import COORDINATOR_FAULTS, PUSH_FAULTS, wait_for_coordinators
 from audit.driver.git_load import submit_branches
+from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_FAULTS
 from audit.driver.remote import Remote
 from audit.driver.remote_faults import REMOTE_FAULTS
-from audit.driver.simulated_load import submit_simulated_changes, submit_with_command_line
+from audit.driver.simulated_load import (
+    read_filtered_lists,
+    submit_batches,
+    submit_simulated_changes,
+    submit_with_command_line,
+)
 from audit.driver.subscribers import poll_events, stream_events
 from audit.driver.worker_faults import WORKER_FAULTS
 from audit.record import Record, write_record
@@ -30,7 +36,11 @@ WARMUP_S = 8
 MIN_LOAD_S = 210
 FAULTS_BY_MODE_AND_SCOPE: dict[str, dict[str, Sequence[Task]]] = {
     "simulated": {"workers": WORKER_FAULTS, "coordinators": COORDINATOR_FAULTS},
-    "git": {"workers": WORKER_FAULTS, "coordinators": COORDINATOR_FAULTS + PUSH_FAULTS, "remote": REMOTE_FAULTS},
+    "git": {
+        "workers": [*WORKER_FAULTS, *WORKER_MIRROR_FAULTS],
+        "coordinators": [*COORDINATOR_FAULTS, *PUSH_FAULTS, *COORDINATOR_MIRROR_FAULTS],
+        "remote": REMOTE_FAULTS,
+    },
 }
 
 
@@ -66,7 +76,7 @@ def list_tasks(mode: str) -> list[Task]:
     tasks += [partial(inject_faults, scope, faults) for scope, faults in FAULTS_BY_MODE_AND_SCOPE[mode].items()]
     if mode == "git":
         return [*tasks, *[submit_branches] * 5]
-    return [*tasks, submit_with_command_line, *[submit_simulated_changes] * 10]
+    return [*tasks, submit_with_command_line, *[submit_simulated_changes] * 10, submit_batches, read_filtered_lists]
 
 
 def run_load(context: Context, options: Options) -> None:

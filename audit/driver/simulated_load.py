@@ -8,12 +8,14 @@ from audit.driver.context import Context
 from audit.record import Json
 
 TARGETS = [f"t{index}" for index in range(300)]
+AUTHORS = [f"author-{index}" for index in range(12)]
 
 
 def create_submission(random: Random, previous: Json | None) -> Json:
     targets = choose_targets(random, TARGETS)
     simulation: Json = {"duration_s": 14 if random.random() < 0.02 else round(random.uniform(0.2, 1.5), 2)}
     body = {"id": create_id(random), "title": "original", "targets": targets, "simulation": simulation}
+    body["author"] = random.choice(AUTHORS)
     kind = random.choices(["plain", "defect", "flake", "stack", "conflict"], [65, 8, 5, 15, 7])[0]
     if kind == "defect":
         simulation["defects"] = [{"target": targets[0]}]
@@ -41,6 +43,36 @@ def submit_simulated_changes(context: Context, random: Random) -> None:
             list(executor.map(submit_change, random.sample(variants, 3) if random.random() < 0.2 else [body]))
             if random.random() < 0.15:
                 cancel_change(context, body["id"], min(2, body["simulation"]["duration_s"]) + random.uniform(-0.1, 0.1))
+
+
+def submit_batches(context: Context, random: Random) -> None:
+    """A request's subject is the id of its one unacceptable change, if it has one."""
+    accepted: list[Json] = []
+    while not context.load_ended.wait(random.uniform(1, 4)):
+        changes = [create_submission(random, None)]
+        for _ in range(random.randint(1, 5)):
+            changes.append(create_submission(random, changes[-1]))
+        extra_changes = [
+            {**create_submission(random, None), "parent": "never-submitted"},
+            {**create_submission(random, None), "targets": [" "]},
+            *({**change, "title": "other"} for change in accepted[-1:]),
+        ]
+        first_change, subject = changes[0], ""
+        if random.random() < 0.5:
+            extra_change = random.choice(extra_changes)
+            changes.insert(random.randint(0, len(changes)), extra_change)
+            subject = extra_change["id"]
+        request = context.client.send_with_retries("submit_batch", "/v1/change-batches", {"changes": changes}, subject)
+        if request["status"] == 200:
+            accepted.append(first_change)
+
+
+def read_filtered_lists(context: Context, random: Random) -> None:
+    while not context.load_ended.wait(0.05):
+        author, target = f"author={random.choice(AUTHORS)}", f"target={random.choice(TARGETS[:6])}"
+        state = f"state={random.choice(['pending', 'landed', 'failed', 'cancelled'])}"
+        query = random.choice([author, target, state, f"{author}&{state}", f"{author}&{target}"]) + "&limit=10"
+        context.client.send_once("filtered_list", f"/v1/changes?{query}", subject=query)
 
 
 def submit_with_command_line(context: Context, random: Random) -> None:

@@ -2,10 +2,19 @@
 
 import signal
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from random import Random
 
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.context import Context
+
+
+@contextmanager
+def record_outage(context: Context, name: str) -> Iterator[None]:
+    start = time.time()
+    yield
+    context.record.worker_outages.append({"worker": name, "start": start, "end": time.time()})
 
 
 def interrupt_worker(context: Context, random: Random, signal_number: int, duration_s: float) -> None:
@@ -13,16 +22,15 @@ def interrupt_worker(context: Context, random: Random, signal_number: int, durat
     stall_file = context.directory / f"stall-{name}"  # Keeps the worker's real builds running; see build.sh.
     stall_file.touch()
     time.sleep(1.5)
-    start = time.time()
-    if signal_number == signal.SIGSTOP:
-        context.cluster.signal_nodes(signal.SIGSTOP, name)
-        time.sleep(duration_s)
-        context.cluster.signal_nodes(signal.SIGCONT, name)
-    else:
-        context.cluster.stop_nodes(name, signal_number=signal_number)
-        time.sleep(duration_s)
-        context.cluster.start_nodes(name)
-    context.record.worker_outages.append({"worker": name, "start": start, "end": time.time()})
+    with record_outage(context, name):
+        if signal_number == signal.SIGSTOP:
+            context.cluster.signal_nodes(signal.SIGSTOP, name)
+            time.sleep(duration_s)
+            context.cluster.signal_nodes(signal.SIGCONT, name)
+        else:
+            context.cluster.stop_nodes(name, signal_number=signal_number)
+            time.sleep(duration_s)
+            context.cluster.start_nodes(name)
     time.sleep(2)
     stall_file.unlink()
 

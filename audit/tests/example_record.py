@@ -31,7 +31,8 @@ def create_request(start: float, operation: str, subject: str, status: int, **re
 def create_change_events() -> list[Json]:
     return [
         create_event(0, "budget_changed", budget=4),
-        *(create_event(time_s, "change_accepted", change=name, targets=["t"]) for time_s, name in enumerate("abc", 1)),
+        create_event(1, "change_accepted", change="a", targets=["t"]),
+        *(create_event(2, "change_accepted", change=name, targets=["t"]) for name in "bc"),
         create_event(14, "landing_paused"),
         create_event(15, "landing_resumed"),
         create_event(16, "worker_drain_changed", worker="w", drained=True),
@@ -48,9 +49,11 @@ def create_change_events() -> list[Json]:
 
 def create_requests() -> list[Json]:
     counts = {"pending_count": 3, "landed_count": 0, "failed_count": 0, "cancelled_count": 0}
+    batch = {"changes": [{"id": name, "targets": ["t"]} for name in "bc"]}
     return [
         create_request(0, "budget", "4", 200),
-        *(create_request(time_s, "submit", name, 200, id=name) for time_s, name in enumerate("abc", 1)),
+        create_request(1, "submit", "a", 200, id="a"),
+        {**create_request(2, "submit_batch", "", 200, results=[{"id": "b"}, {"id": "c"}]), "body": batch},
         create_request(5, "read_queue", "", 200, event_cursor=4, **counts),
         create_request(14, "pause", "", 200),
         create_request(15, "resume", "", 200),
@@ -59,6 +62,7 @@ def create_requests() -> list[Json]:
         create_request(43, "read_change", "a", 200, id="a", state="landed", sequence=0),
         create_request(44, "forbidden", "", 403),
         create_request(45, "read_log", "b1", 200, text="audit build b1."),
+        create_request(46, "filtered_list", "state=failed&limit=5", 200, changes=[{"id": "b", "state": "failed"}]),
         create_request(51, "list", "", 503, retry_after_ms=100),
     ]
 
@@ -102,6 +106,7 @@ def create_record() -> Record:
         {"commit": "m1", "parents": ["m0"], "change": "a", "files": [FILES["a"]]},
     ]
     record.pushes = [{"commit": "m0", "time": 0}, {"commit": "m1", "time": 21}]
+    record.mirror_repairs = [{"node": "w", "file_count": 1, "is_repaired": True}]
     events = create_change_events()
     add_builds(record, events)
     events.sort(key=lambda event: event["time_s"])

@@ -98,6 +98,17 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_request("submit", body={"title": "other"}),
         lambda record: record.requests.append(create_request(70, "submit", "a", 400)),
     ],
+    Promise.BATCH: [
+        edit_event(2, time_s=1.5),
+        edit_request("submit_batch", subject="c"),
+        edit_request("submit_batch", status=400, body={"changes": [{"id": "b", "targets": [" "]}]}),
+        edit_response("submit_batch", results=[{"id": "b"}, {"id": "c", "error": {}}]),
+    ],
+    Promise.LIST_FILTERS: [
+        edit_response("filtered_list", changes=[]),
+        edit_request("filtered_list", subject="state=failed&author=other&limit=5"),
+        edit_request("filtered_list", subject="target=t&limit=5"),
+    ],
     Promise.CANCEL: [edit_request("cancel", subject="a"), edit_response("cancel", code="change_landing")],
     Promise.REQUESTED_CANCEL: [edit_request("cancel", operation="read_change")],
     Promise.ACCESS: [edit_request("forbidden", status=200)],
@@ -122,6 +133,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.ENVIRONMENT: [edit_execution(has_token=True), edit_execution(change="b")],
     Promise.EXIT_STATUS: [edit_execution(exit_status=1)],
     Promise.BUILD_LOG: [edit_response("read_log", text="audit build b2.")],
+    Promise.MIRROR_REPAIR: [lambda record: record.mirror_repairs[0].update(is_repaired=False)],
     Promise.LIVENESS: [lambda record: record.liveness_errors.append("worker-1 exited by itself with status 3")],
 }
 

@@ -1,0 +1,53 @@
+"""Requires each filtered list to equal the queue at one instant during its request."""
+
+from bisect import bisect_left, bisect_right
+from functools import cache
+from itertools import accumulate
+from urllib.parse import parse_qsl
+
+from audit.checks.history import CLOCK_TOLERANCE_S, History
+from audit.checks.promises import Cases, Promise
+from audit.record import Json
+
+
+def select_changes(history: History, filters: dict[str, str]) -> list[str]:
+    """Applies the filters author and target."""
+    return [
+        change
+        for change, event in history.accepted.items()
+        if ("target" not in filters or filters["target"] in event["targets"])
+        and ("author" not in filters or filters["author"] == history.record.changes.get(change, {}).get("author"))
+    ]
+
+
+def list_expected_changes(history: History, changes: list[str], filters: dict[str, str], cursor: int) -> list[Json]:
+    accepted = [change for change in changes if history.accepted[change]["cursor"] <= cursor]
+    final = [change for change in accepted if history.resolved[change]["cursor"] <= cursor]
+    final.sort(key=lambda change: -history.resolved[change]["cursor"])
+    rows = [{"id": change, "state": "pending"} for change in accepted if history.resolved[change]["cursor"] > cursor]
+    if "target" not in filters:
+        rows += [{"id": change, "state": history.get_final_state(change)} for change in final]
+    return [row for row in rows if filters.get("state", row["state"]) == row["state"]]
+
+
+def is_first_page(response: Json, expected_rows: list[Json], limit: int) -> bool:
+    rows = [{"id": change["id"], "state": change["state"]} for change in response["changes"]]
+    return rows == expected_rows[:limit] and ("next_cursor" in response or len(expected_rows) <= limit)
+
+
+def check_filtered_lists(history: History) -> Cases:
+    select_by_query = cache(lambda query: select_changes(history, dict(parse_qsl(query))))
+    earliest_commit_times = [event["time_s"] - CLOCK_TOLERANCE_S for event in history.events]
+    latest_commit_times = list(accumulate(map(history.get_delivery_time, history.events), max))
+    for request in history.select_requests("filtered_list"):
+        if request["status"] != 200:
+            continue
+        filters, changes = dict(parse_qsl(request["subject"])), select_by_query(request["subject"])
+        lower = bisect_left(latest_commit_times, request["start"])
+        upper = bisect_right(earliest_commit_times, request["end"])
+        lists = (list_expected_changes(history, changes, filters, cursor) for cursor in range(lower, upper + 1))
+        is_expected = any(is_first_page(request["response"], rows, int(filters["limit"])) for rows in lists)
+        yield Promise.LIST_FILTERS, is_expected, (f"no cursor from {lower} to {upper} matches", request)
+
+
+CHECKS = [check_filtered_lists]
