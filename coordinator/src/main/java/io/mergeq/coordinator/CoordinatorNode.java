@@ -53,7 +53,7 @@ public final class CoordinatorNode implements AutoCloseable {
             // The log reports any failure of the state thread during its start as a damaged snapshot.
             if (node.getTermination()
                             .handle((unused, error) -> error == null ? null : error.getCause())
-                            .join()
+                            .getNow(null)
                     instanceof ConfigException mismatch) {
                 throw mismatch;
             }
