@@ -50,6 +50,18 @@ Commits c6d56b6 and 483c9e1 ran alternately on another such machine, with seeds 
 The cost is 2.5% more CPU time for the whole benchmark. The default 300 submissions on 10 shared cores gave a p99 of 712 ms. On 12
 cores, two of them saturated by busy loops, and while another cluster cloned a large repository, it was 1,786 ms.
 
-What remains is mostly git's connectivity check, 174 ms of a median of 485 ms in the run on 10 cores. It marks every file of the
+Each change by itself, with `--changes 100` in alternating runs on 10 shared cores, at load averages of 24 to 47:
+
+| Commit | Change | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 6edcea2 | None | 373, 420, 339 | 690, 1,427, 771 |
+| ec3ab82 | Read a concurrent landing from its intent. Before, each submission fetched again under the coordinator's lock | 307, 317, 306 | 638, 886, 701 |
+| 118e3ba | Also parse the target graph at start, and pin during target analysis; these two were not timed apart | 277, 308, 571 | 437, 474, 894 |
+
+A JSON graph that lists all 200,000 paths, as the Bazel recipe's does, has 7.5 MB. Commit f85ef7a reads it without the YAML parser
+and indexes paths in a sorted list. The first parse went from 1,473, 1,277 and 1,529 ms to 1,058, 639 and 818 ms, and the third from
+610, 576 and 958 ms to 218, 146 and 145 ms.
+
+What remains is mostly git's connectivity check, 174 ms of a median of 485 ms in the run of 300 on 10 cores. It marks every file of the
 base tree, whatever the size of the change. Git skips it for a promisor remote, which would also hide the damage that
 [the repair](mirror-repair.md) must find. `git fetch-pack` has no check, but does not speak HTTP. Neither was built.

@@ -31,3 +31,9 @@ The time to create the 200 commits, in three alternating runs at a load average 
 
 Each merge needs the tree of the previous one, so one process per change is the limit of this design: 1.6 s at the rate of
 the first table. One long-lived `git merge-tree --stdin` could remove most of that. It was not tried.
+
+## On an idle machine
+
+Alternating runs with `--rounds 1` on 32 AMD EPYC cores took 3.10, 2.49 and 2.55 s on commit c6d56b6, and 3.14, 2.84 and 2.66 s on
+d1dd61f. The later commit was slower in each pair, by about the time of its [second connectivity check](real-remotes.md). Its three
+rounds on 10 shared cores took 3.0, 4.2 and 7.2 s, at load averages of 109, 69 and 111.
