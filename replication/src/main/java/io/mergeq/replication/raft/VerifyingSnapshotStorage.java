@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
@@ -11,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     private static final Logger LOG = LoggerFactory.getLogger(VerifyingSnapshotStorage.class);
 
     private final RaftOptions options;
+    private final AtomicReference<@Nullable SnapshotReader> loadedReader = new AtomicReference<>();
 
     /** SOFAJRaft runs one download at a time. */
     private volatile LocalSnapshotCopier copier = new LocalSnapshotCopier();
@@ -34,7 +37,8 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
 
     @Override
     public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copierOptions) {
-        copier = new LocalSnapshotCopier();
+        closeLoadedReader();
+        copier = new DownloadCopier();
         copier.setStorage(this);
         if (!copier.init(uri, copierOptions)) {
             return null;
@@ -46,6 +50,7 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     /** Returns the writer of a local snapshot. */
     @Override
     public SnapshotWriter create() {
+        closeLoadedReader();
         return super.create(true);
     }
 
@@ -54,6 +59,26 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     public @Nullable SnapshotWriter create(boolean fromEmpty) {
         SnapshotWriter emptyWriter = super.create(fromEmpty);
         return emptyWriter == null ? null : new DownloadWriter(emptyWriter.getPath());
+    }
+
+    /** An open reader keeps its snapshot on disk. SOFAJRaft loads a download before it starts another, or a snapshot. */
+    private void closeLoadedReader() {
+        SnapshotReader reader = loadedReader.getAndSet(null);
+        if (reader != null) {
+            reader.shutdown();
+        }
+    }
+
+    private final class DownloadCopier extends LocalSnapshotCopier {
+        /** SOFAJRaft calls this once, and closes the reader only after an error. A second close would delete a live snapshot. */
+        @Override
+        public @Nullable SnapshotReader getReader() {
+            SnapshotReader reader = super.getReader();
+            if (isOk() && reader != null && reader.isOk()) {
+                loadedReader.set(reader);
+            }
+            return reader;
+        }
     }
 
     private final class DownloadWriter extends LocalSnapshotWriter {

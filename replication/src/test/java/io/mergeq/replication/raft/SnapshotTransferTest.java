@@ -1,6 +1,10 @@
 package io.mergeq.replication.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest extends ClusterFixture {
@@ -23,5 +27,24 @@ class SnapshotTransferTest extends ClusterFixture {
 
         cluster.assertConsistent();
         cluster.commitUntilSnapshot();
+    }
+
+    @Test
+    void followerDeletesDownloadedSnapshotOnceItHasANewerOne() throws IOException {
+        TestNode leader = startCluster(3, 10);
+        String followerId = cluster.listOtherIds(leader.id()).get(0);
+        cluster.stopNode(followerId);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        TestNode follower = cluster.startNode(followerId);
+        TestCluster.waitUntil(() -> follower.log().getStatus().ready() && cluster.getSnapshotIndex(followerId) > 0);
+        Path download =
+                cluster.getDirectory(followerId).resolve("snapshots/snapshot_" + cluster.getSnapshotIndex(followerId));
+        assertThat(download).isDirectory();
+
+        cluster.commitUntilSnapshot();
+
+        TestCluster.waitUntil(() -> Files.notExists(download));
+        cluster.assertConsistent();
     }
 }
