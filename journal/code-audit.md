@@ -100,6 +100,41 @@ backup did not close its session, and it started before the restore but after ev
 also stop before the next epoch's first build starts. The log does not record the backup's time, so an unfunded start between
 the last report and the backup can still pass. On a real cluster that was backed up under load, all 338 runs were accepted.
 
+## Fixed: a start on a full disk
+
+Each of three coordinators had its data on a tmpfs of 400 MiB, with a snapshot every 4 s, under `peak` at 120 times its speed. When
+the leader's disk was filled, it stopped as documented. Started again, it hung without a message, also after space was freed.
+Since b37996d, a failed start waited for the state thread to end, but nothing ends that thread if the history never opened.
+`CoordinatorNodeTest` times out without the fix.
+
+With the fix, a leader's disk was filled three times and a follower's once. Each exited with status 3 and named the cause, while
+the others kept serving. A start on the full disk was refused, and one after freeing it needed no quarantine. A follower that was
+held at 1.5 MB of free space kept running. `mergeq verify` found no violation among 7,332 changes.
+
+## Fixed: downloaded snapshots stayed on disk
+
+After the upgrade below, followers had up to three snapshot directories. SOFAJRaft never closes the reader of a download that it
+has loaded, and that reference keeps the directory until a restart: 2.8 GB for each catch-up at the scale target.
+`VerifyingSnapshotStorage` now closes it when the next snapshot or download starts. Closing is not idempotent, so the decision is
+made when SOFAJRaft takes the reader: later, every copier has the status `ECANCELED`. The test is in `SnapshotTransferTest`.
+
+## Checked: the byte limits
+
+In 3,000 seeds of `RandomReplay`, the estimate of pending bytes equalled that of a machine restored from snapshots after every
+command. One coordinator with default settings accepted 10,000 pending changes of `wide-changes`, estimated at about 470 MiB, and
+1,000 with the target `*` followed by 9,000 of `peak`. Git mode was only calculated: 1,000 changes that all conflict have 16 MB of
+edges. A second reading of 313885d, 17a7105, 7ffe06d, 203817a, 483c9e1, aa3e57f, e90e9a0 and 325aba2 found no fault.
+
+## Checked: a rolling upgrade
+
+Three coordinators and two workers went from c6d56b6 to a5fcc02 one at a time, under replays of about 10,900 changes by the old client. Each
+version led the other, and a follower of each version, with an erased disk, caught up from a leader of the other. The old
+`submit --wait`, `status`, `explain`, `workers`, `events`, `list`, `statistics` and `controls` worked with new coordinators, and the
+new ones with an old leader. `mergeq verify` found no violation.
+
+On git, the [documented steps](../docs/deployment.md#upgrading) landed each of 8 changes once. So did a run of 20 without the pause,
+but no leader was killed between its push and the record of it, which is the case that the pause prevents.
+
 ## Checked against c6d56b6
 
 The log stores commands, so `OmissionIndex` and the narrower re-evaluation of 3939f93 must not change any transition.
@@ -200,6 +235,7 @@ product. `ActivityLog` keeps its own `formatEnum`, so that a simulated worker ne
 
 - The limit on pending bytes omits builds, and a branch's size is unknown at its admission. Each coordinator applies the limit
   of its own heap, so all need the same `-Xmx`.
+- The default heap admits about 8,000 pending changes that all conflict, because each edge counts 32 bytes.
 - A build that is too large to send holds its slot for 30 s.
-- Rebuilding the planner decodes every build of 5,000 outcomes. `cluster up` still took 20 s on the history described above.
+- Rebuilding the planner decodes every build of 5,000 outcomes. See [its cost](cluster-speed.md#rebuilding-the-planner).
 - A request of 30 MiB was accepted by three coordinators on a busy machine, but was followed by an election.
