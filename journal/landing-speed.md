@@ -37,3 +37,6 @@ the first table. One long-lived `git merge-tree --stdin` could remove most of th
 Alternating runs with `--rounds 1` on 32 AMD EPYC cores took 3.10, 2.49 and 2.55 s on commit c6d56b6, and 3.14, 2.84 and 2.66 s on
 d1dd61f. The later commit was slower in each pair, by about the time of its [second connectivity check](real-remotes.md). Its three
 rounds on 10 shared cores took 3.0, 4.2 and 7.2 s, at load averages of 109, 69 and 111.
+
+Two of the three runs of d1dd61f also took about a minute longer outside the timed part, with the same CPU time. Three more runs with
+every command timed showed no such delay, so its cause is unknown. Deleting the checkouts took 25 s in each.
