@@ -19,7 +19,7 @@ Proxies were chosen over network namespaces because they need no privileges. The
 | Finding | How it showed | Fix |
 | --- | --- | --- |
 | A stopping coordinator answered open requests with status 500, and clients gave up | A full disk at 358 s on separate machines; SIGTERM at minute 17 of `random --seed 1` | The server answers 503, and the client fails over on 500 |
-| A new leader followed the first majority of clocks, even if one of them was an hour behind | After power loss on all coordinators, with clocks at +1 h, -1 h and correct, a landing was stamped 10 s before its build stopped. The replay's ground-truth check failed; P1 to P6 held | If the majority disagrees, the leader waits up to 1 s for the other peers. Unit-tested; the run was not repeated |
+| A new leader followed the first majority of clocks, even if one of them was an hour behind | After power loss on all coordinators, with clocks at +1 h, -1 h and correct, a landing was stamped 10 s before its build stopped. The replay's ground-truth check failed; P1 to P6 held | If the majority disagrees, the leader waits up to 1 s for the other peers. That was too short: see the [audit](audit.md) |
 | A coordinator could not bind its port after a restart | Trial 9 of `failover`, on a machine whose ephemeral ports start at 16384 | Free ports are chosen below 16000 |
 | `adaptive` did not fund all of a dead worker's paths again | `dead-worker`: 465 of 2,041 unrefuted paths were not running after 15 s. Only 1 of the 398 that came true was among them | The check stays strict; the planner replaces a silent worker's builds |
 | `verify` on a busy cluster reported a false P3 violation | One worker's log was read before a stop, and another's after the start that reused the slot | While the cluster is busy, only builds with a recorded stop count. A run that has ended is checked as before |

@@ -11,7 +11,7 @@ final class ClockSynchronizer {
     private static final long MIN_RETRY_DELAY_MS = 50;
     private static final long MAX_RETRY_DELAY_MS = 1_000;
     private static final long MAX_CLOCK_DIFFERENCE_MS = 1_000;
-    private static final long REMAINING_PEERS_TIMEOUT_MS = 1_000;
+    private static final long REMAINING_PEERS_TIMEOUT_MS = 5_000;
 
     /** A peer's time is old by up to the round trip, which takes tens of milliseconds in a JVM's first call. */
     private static final long MAX_ACCURATE_ROUND_TRIP_MS = 2;
@@ -29,12 +29,15 @@ final class ClockSynchronizer {
 
     private long localOffsetMs;
 
+    /** The offset of the queue's clock before any wall clock raised it. After a restart it lags by the downtime. */
+    private long inheritedOffsetMs;
+
     private boolean stopped;
     private boolean reported;
 
     /**
      * Creates a synchronizer that calls {@code onSynchronized} once, when a majority has answered. If their clocks
-     * disagree, it first waits briefly for the other peers.
+     * disagree and none confirms the queue's clock, it first waits for the other peers, up to a timeout.
      */
     ClockSynchronizer(EventLoop loop, QueueClock clock, List<PeerService> peers, Runnable onSynchronized) {
         this.loop = loop;
@@ -45,6 +48,7 @@ final class ClockSynchronizer {
 
     void start() {
         localOffsetMs = clock.getWallTimeMs() - loop.getNowMs();
+        inheritedOffsetMs = clock.getNowMs() - loop.getNowMs();
         updateClock();
         peers.forEach(peer -> pollPeer(peer, MAX_SAMPLE_COUNT, MIN_RETRY_DELAY_MS));
     }
@@ -82,7 +86,9 @@ final class ClockSynchronizer {
         }
         clock.observeTime(loop.getNowMs() + offsetsMs.get(majorityCount - 1));
         boolean clocksAgree = offsetsMs.get(0) - offsetsMs.get(majorityCount - 1) <= MAX_CLOCK_DIFFERENCE_MS;
-        if (clocksAgree || offsetsMs.size() > peers.size()) {
+        boolean isConfirmed = offsetsMs.stream()
+                .anyMatch(offsetMs -> Math.abs(offsetMs - inheritedOffsetMs) <= MAX_CLOCK_DIFFERENCE_MS);
+        if (clocksAgree || isConfirmed || offsetsMs.size() > peers.size()) {
             reportSynchronized();
         } else {
             // The slowest clock of this majority may be the only wrong one.

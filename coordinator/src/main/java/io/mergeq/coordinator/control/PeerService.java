@@ -4,6 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** What one coordinator can ask of another. */
 public interface PeerService extends LeaderService {
-    /** Returns the coordinator's wall time in epoch milliseconds, whether or not it leads. */
+    /**
+     * Returns the coordinator's wall time in epoch milliseconds, whether or not it leads. The local coordinator answers
+     * immediately, on any thread.
+     */
     CompletableFuture<Long> readWallTime();
 }

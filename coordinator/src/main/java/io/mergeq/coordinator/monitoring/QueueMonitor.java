@@ -23,6 +23,7 @@ public final class QueueMonitor implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(QueueMonitor.class);
     private static final long INTERVAL_MS = 1_000;
+    private static final long READINESS_INTERVAL_MS = 10;
     private static final int PAGE_SIZE = 1_000;
 
     /** Loading a snapshot adds millions of events at once. Only this many of the latest are read. */
@@ -35,6 +36,9 @@ public final class QueueMonitor implements AutoCloseable {
     private final StateMetrics stateMetrics;
     private final Thread thread = new Thread(this::monitorQueue, "queue-monitor");
     private long cursor;
+
+    /** The last event sequence when this node was first seen ready. Every later event is new. */
+    private long readySequence;
 
     private QueueMonitor(QueueService service, Clock clock) {
         this.service = service;
@@ -66,6 +70,7 @@ public final class QueueMonitor implements AutoCloseable {
 
     private void monitorQueue() {
         try {
+            skipReplayedEvents();
             while (true) {
                 try {
                     readNewEvents();
@@ -82,14 +87,25 @@ public final class QueueMonitor implements AutoCloseable {
         }
     }
 
+    /** Waits until this node is ready, and skips the old events that it applies again before that. */
+    private void skipReplayedEvents() throws InterruptedException {
+        long sequence = service.getHistory().getLastEventSequence();
+        while (!service.getNodeStatus().ready()) {
+            cursor = sequence;
+            Thread.sleep(READINESS_INTERVAL_MS);
+            sequence = service.getHistory().getLastEventSequence();
+        }
+        readySequence = service.getHistory().getLastEventSequence();
+    }
+
     private void readNewEvents() throws CursorExpiredException {
         long lastSequence = service.getHistory().getLastEventSequence();
         cursor = Math.max(cursor, lastSequence - MAX_BACKLOG);
         while (cursor < lastSequence) {
             for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
                 cursor++;
-                // A restarted node applies old log entries again.
-                if (logged.timeMs() >= startedAtMs) {
+                // The local wall clock may be wrong, so it decides only between the last two readiness checks.
+                if (cursor > readySequence || logged.timeMs() >= startedAtMs) {
                     eventMetrics.recordEvent(logged);
                     EventLogger.logEvent(logged);
                 }

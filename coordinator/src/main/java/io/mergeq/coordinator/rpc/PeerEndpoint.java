@@ -41,12 +41,11 @@ public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void readWallTime(
             PeerProto.ReadWallTimeRequest request, StreamObserver<PeerProto.ReadWallTimeResponse> observer) {
-        serveCall(
-                observer,
-                () -> service.readWallTime()
-                        .thenApply(timeMs -> PeerProto.ReadWallTimeResponse.newBuilder()
-                                .setTimeMs(timeMs)
-                                .build()));
+        // The state thread is bypassed, because it may be replaying the log while a new leader waits for this answer.
+        observer.onNext(PeerProto.ReadWallTimeResponse.newBuilder()
+                .setTimeMs(service.readWallTime().join())
+                .build());
+        observer.onCompleted();
     }
 
     private <R> void serveCall(StreamObserver<R> observer, Supplier<CompletableFuture<R>> handler) {

@@ -38,9 +38,28 @@ class ClockSynchronizerTest {
     }
 
     @Test
+    void waitsForLatePeerAfterDowntime() {
+        clock.observeTime(CORRECT_TIME_MS - 17_000);
+        startSynchronizer(CORRECT_TIME_MS - HOUR_MS);
+        loop.advanceTime(3_000);
+        lastPeerTime.complete(CORRECT_TIME_MS + HOUR_MS);
+        loop.advanceTime(HOUR_MS);
+
+        assertThat(synchronizedTimesMs).containsExactly(CORRECT_TIME_MS + 3_000);
+    }
+
+    @Test
+    void doesNotWaitInFailoverIfOneWallClockConfirmsQueueClock() {
+        clock.observeTime(CORRECT_TIME_MS);
+        startSynchronizer(CORRECT_TIME_MS + HOUR_MS);
+
+        assertThat(synchronizedTimesMs).containsExactly(CORRECT_TIME_MS);
+    }
+
+    @Test
     void stopsWaitingForSilentPeer() {
         startSynchronizer(CORRECT_TIME_MS - HOUR_MS);
-        loop.advanceTime(2_000);
+        loop.advanceTime(5_000);
 
         assertThat(synchronizedTimesMs).hasSize(1);
     }

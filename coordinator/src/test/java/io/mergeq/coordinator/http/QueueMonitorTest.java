@@ -1,0 +1,66 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.coordinator.monitoring.QueueMonitor;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.BuildKind;
+import io.mergeq.core.BuildReport;
+import io.mergeq.core.BuildResult;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.Payload;
+import io.mergeq.core.SessionId;
+import io.mergeq.core.Submission;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueueMonitorTest {
+    private static final SessionId SESSION = new SessionId("session");
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final InMemoryQueueService service = new InMemoryQueueService();
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void countsOnlyNewEventsWithWrongWallClock(int clockErrorHours) {
+        AtomicInteger historyReadCount = new AtomicInteger();
+        service.awaitedPeerIds = List.of("peer");
+        service.applyCommand(new Command.InitializeQueue(1));
+        service.applyCommand(new Command.OpenSession(SESSION, "worker", 1));
+        landChange(1);
+        landChange(2);
+        service.historyHook = historyReadCount::incrementAndGet;
+
+        Clock clock = Clock.offset(Clock.systemUTC(), Duration.ofHours(clockErrorHours));
+        try (QueueMonitor monitor = QueueMonitor.start(service, clock)) {
+            await().atMost(TIMEOUT).until(() -> historyReadCount.get() > 1);
+            service.awaitedPeerIds = List.of();
+            awaitMetric(monitor, "mergeq_final_changes_total{state=\"landed\"} 2.0");
+            landChange(3);
+
+            awaitMetric(monitor, "mergeq_land_latency_seconds_count 1");
+        }
+    }
+
+    private void landChange(int buildId) {
+        ChangeId id = new ChangeId("change-" + buildId);
+        ChangeSpec spec = new ChangeSpec(id, "author", "", List.of("target"), 1, null);
+        service.applyCommand(new Command.SubmitChange(
+                new Submission(spec, new Payload("test", "", List.of()), "author", id.toString())));
+        service.applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
+        service.applyCommand(
+                new Command.FinishBuild(new BuildId(buildId), SESSION, BuildReport.of(BuildResult.PASSED)));
+    }
+
+    private static void awaitMetric(QueueMonitor monitor, String expectedLine) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(monitor.formatMetrics().lines()).contains(expectedLine));
+    }
+}
