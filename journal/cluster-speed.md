@@ -76,7 +76,7 @@ other. Each of the first six rows adds one change to the row above it.
 
 ### The collector on small machines and on JDK 25
 `cluster-load --profile peak --rate 10 --workers 2 --warmup 40 --duration 30`, seeds 11 to 13, with all five nodes and the
-client on two cores, at 7ffe06d. No request failed, and no JVM printed a warning to the benchmark's output.
+client on two cores, at 7ffe06d. No request failed.
 
 | | Acknowledgement p50 (ms) | p99 (ms) | Leader's resident memory (MiB) |
 | --- | --- | --- | --- |
@@ -114,6 +114,12 @@ At 822b93d, 400 submissions a second are sustained and 800 are not. The bottlene
 rounds take 53% of it, the planner's observation of transitions 15%, sending starts 15% and the state machine 10%. Two things
 worsen under overload. Preparation reaches its 100 ms limit, so most planning runs in one piece again. And two thirds of the
 starts' cost is in answers to heartbeats, which resend each build that the heartbeat did not list.
+
+With the planner on its own thread, 8d526e9 sustains 800 and fails at 1,200; `docs/performance.md` has the runs. The planner
+thread is 24, 50 and 65% busy at 200, 600 and 800, which extrapolates to 98% at 1,200. It never shows that much: the backlog
+grows to between 15,000 and 19,000, and the leader's threads then took 5.7 cores for Shenandoah (184 cycles in 80 s, none
+degenerated), 0.8 for the planner and 0.3 for the state thread. Acknowledgements take 10 s although the state thread is mostly
+idle. Shenandoah's pacing of allocating threads would explain that, but I did not confirm it, nor try a larger heap.
 
 ## Refunds
 - The first benchmark measured the wrong thing. Its only wide change always failed, the planner learned that, and it funded

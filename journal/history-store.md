@@ -37,3 +37,12 @@ would have destroyed the first one's files. RocksDB's own lock comes too late. T
 A page of 100 final changes took 100 point reads of whole records, whose size grows with targets and builds; one measurement
 through the API gave 28 ms. The rows of the state and author indexes now hold what a list shows, so a page is one range scan.
 With 10 million changes the snapshot grew from 2.3 to 2.7 GB. I did not time the two versions side by side.
+
+## Listing one author's changes
+With 10,000 pending and 10 million final changes, this list took 7.8 ms at p50 and the list of landed changes 3.4 ms. I expected
+RocksDB, but the profile showed the state thread: it read every pending change to compare its author, through five pointers
+each. The dependency graph now indexes changes by author (7ffe06d). The gap between the two lists fell from 4.4 and 5.7 ms in
+two runs to at most 0.2 ms in three, and the author list's p99 over its first 500 requests from 41 ms to between 21 and 23. The
+machine's load differed between runs, so the gap is the better measure. A list by target, or from a cursor, still scans.
+
+Cold lists still miss 20 ms. Warm-up requests before a coordinator reports ready were not tried.
