@@ -39,3 +39,11 @@ The test now begins by pausing every worker for 9 s during a 12 s build, and cat
 A later run of 300 branches with seed 1 reported that a build ran after the release of its slot, although the samples showed no
 such process. The worker had been paused between computing the remaining lease and adding it to the wall clock, so its activity
 log held a deadline that was 7 s late. The log now receives the absolute deadline and converts it with a fixed offset.
+
+## A timeout of the fault test
+
+`fault-test git --branches 300` passed on commits 483c9e1, 2b8521d and 53d6571, with seeds 1, 2 and 3. On f3948d1 with seed 1 it
+failed: `endless-0` had no verdict within 180 s, so no check ran. That change fails only after builds reach their timeout of 25 s,
+and none of its 21 builds did. The test kills or pauses each worker about every 25 s, which ended 18 of them. Three were cancelled on
+healthy workers whose coordinator was paused: the test shortens the suspicion timeout to 1 s, but a worker still changes
+coordinator after 2 s. The default timeout is 10 s.
