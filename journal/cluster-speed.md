@@ -133,6 +133,9 @@ idle. Shenandoah's pacing of allocating threads would explain that, but I did no
 - A new build that never started counted as a respent slot. It now counts as unspent; no run has had one.
 - With `--one-target` the first failure refunds about 158 slots. That is no race: the planner keeps the other builds in case
   the failure was a flake, and the confirming failure refunds them. A trial reports the slower of the two refunds.
+- Caching parsed payloads on the worker (358c633) gains about 10 ms with `--one-target`. Side by side at a5fcc02, on 6 cores
+  each with 10 warm-up trials and 15 measured, p50 was 74, 86 and 69 ms with the cache and 87, 95 and 79 without. The slowest
+  trials took 104, 108 and 99 ms against 111, 107 and 114. Three earlier runs with the cache gave 151, 90 and 105 ms.
 
 ## The dispatch p99 of 315 to 479 ms
 Those figures included the start of cold JVMs. On a busy machine, each `baseline` worker started nothing for 128 to 187 ms after
