@@ -46,7 +46,9 @@ class RealBuildsIT {
     void laterOfTwoIncompatibleChangesFailsWithALogThatOutlivesItsWorkerAndTheLeader() throws IOException {
         remote.pushToMainline(Map.of("library.sh", "greet() { echo hello; }\n", "main.sh", "true\n"));
         remote.createBranch("rename", Map.of("library.sh", "print_greeting() { echo hello; }\n"));
-        remote.createBranch("call", Map.of("main.sh", "seq 1000000; printf '\\033[31m错误\\033[0m\\007\\r\\n'; greet\n"));
+        // With an unreadable directory in PATH, the shell reports "Permission denied" instead of "not found".
+        remote.createBranch(
+                "call", Map.of("main.sh", "seq 1000000; printf '\\033[31m错误\\033[0m\\007\\r\\n'; PATH=. greet\n"));
         try (ProcessCluster cluster = startCluster(3, ". ./library.sh; . ./main.sh", Timings.DEFAULT)) {
             cluster.runCommand("submit", "--id", "rename", "--ref", "rename").assertSuccess();
             cluster.runCommand("submit", "--id", "call", "--ref", "call", "--wait")
