@@ -104,6 +104,9 @@ all delay curves in one array (2%), and linked entries in the target index, whic
 Together they gained 7% and slowed the constructor by more milliseconds than that. The round is bound by the latency of the
 shared cache and of memory: on one virtual machine, the same code took 7.6 ms and, three minutes later, 14.9 ms.
 
+A second idle machine gave 0.43 ms in all three runs, and 5.5, 6.9 and 6.5 ms. Whether the larger round meets its target
+therefore depends on the host.
+
 ## Sweeps of a long queue
 
 With 10,000 pending changes, reads on the cluster had a p99 of 36 to 52 ms for five of six kinds. The sweep period is 5% of the
