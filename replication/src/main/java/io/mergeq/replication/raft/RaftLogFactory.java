@@ -54,7 +54,7 @@ public final class RaftLogFactory {
                 new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
         SnapshotScheduler scheduler =
-                new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot, new Random());
+                new SnapshotScheduler(node, gate, options, adapter::getEntriesSinceSnapshot, new Random());
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
         PeriodicTasks tasks = new PeriodicTasks();
         RaftLog<C> log = new RaftLog<>(node, readBarrier, tasks);

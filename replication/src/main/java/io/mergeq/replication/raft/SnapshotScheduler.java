@@ -12,15 +12,25 @@ import java.util.random.RandomGenerator;
 final class SnapshotScheduler implements PeriodicTasks.Action {
     private static final long DOWNLOAD_IDLE_TIMEOUT_MS = 5_000;
 
+    /** Replaying this many entries makes a snapshot due. Otherwise frequent restarts would each replay a longer log. */
+    private static final int LONG_REPLAY_ENTRY_COUNT = 1_000;
+
     private final RaftNode node;
+    private final RestartGate gate;
     private final RaftLogOptions options;
     private final LongSupplier entriesSinceSnapshot;
     private volatile long downloadDeadlineMs = Long.MIN_VALUE;
     private long dueAtMs;
+    private boolean caughtUp;
 
     SnapshotScheduler(
-            RaftNode node, RaftLogOptions options, LongSupplier entriesSinceSnapshot, RandomGenerator random) {
+            RaftNode node,
+            RestartGate gate,
+            RaftLogOptions options,
+            LongSupplier entriesSinceSnapshot,
+            RandomGenerator random) {
         this.node = node;
+        this.gate = gate;
         this.options = options;
         this.entriesSinceSnapshot = entriesSinceSnapshot;
         // Nodes that start together then save their snapshots at different times.
@@ -35,6 +45,12 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
     @Override
     public void run() {
         long nowMs = Utils.monotonicMs();
+        if (!caughtUp && gate.hasPassed()) {
+            caughtUp = true;
+            if (entriesSinceSnapshot.getAsLong() >= LONG_REPLAY_ENTRY_COUNT) {
+                dueAtMs = nowMs;
+            }
+        }
         boolean due = nowMs >= dueAtMs || entriesSinceSnapshot.getAsLong() >= options.snapshotEntryCount();
         boolean postponed =
                 nowMs < downloadDeadlineMs && nowMs - dueAtMs < RaftSettings.SNAPSHOT_INSTALL_TIMEOUT.toMillis();

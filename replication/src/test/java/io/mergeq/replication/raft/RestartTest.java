@@ -25,6 +25,22 @@ class RestartTest extends ClusterFixture {
     private String laggingId;
 
     @Test
+    void restartSavesSnapshotAfterLongReplay() throws IOException {
+        String nodeId = startCluster(3).id();
+        for (int batch = 0; batch < 10; batch++) {
+            cluster.commitValues(100);
+        }
+        cluster.listOtherIds(nodeId).forEach(cluster::stopNode);
+        cluster.stopNode(nodeId);
+
+        cluster.startAllNodes();
+
+        // A periodic snapshot is due after 30 s at the earliest.
+        await().atMost(Duration.ofSeconds(25)).until(() -> cluster.getSnapshotIndex(nodeId) >= 1_000);
+        cluster.assertConsistent();
+    }
+
+    @Test
     void rolledBackNodeWaitsForTheOnlyHolderOfCommittedEntries() throws IOException {
         commitThenRollBackFollower();
         cluster.stopNode(holderId);
