@@ -15,7 +15,7 @@ def check_mainline(history: History) -> Cases:
     if record.mode != "git":
         return
     pushed = [(commit["change"], commit["commit"]) for commit in record.mainline if commit["change"]]
-    landed = [(change, record.changes[change]["verdict"].get("commit")) for change in history.landed]
+    landed = [(change, record.changes[change].get("verdict", {}).get("commit")) for change in history.landed]
     for expected, actual in zip_longest(landed, pushed):
         yield Promise.PUSHED_ONCE, expected == actual, f"the queue has {expected}, the remote has {actual}"
     indexes = {commit["commit"]: index for index, commit in enumerate(record.mainline)}

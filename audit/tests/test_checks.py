@@ -63,6 +63,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.PUSHED_ONCE: [
         lambda record: record.mainline.append(record.mainline[1]),
         lambda record: record.mainline.pop(),
+        lambda record: record.changes["a"].pop("verdict"),
     ],
     Promise.PASSING_BUILD: [
         edit_event(20, result="failed"),
