@@ -59,3 +59,9 @@ could undo the earlier change's later commits, so it still fails at once.
   skipped unless a related change has landed; I did not time it again.
 - Two branches with 100,000 commits of their own were fetched for 45 s before they were refused.
 - No hosted service and no TLS was tried.
+
+## A token as the user name
+
+`https://NAME@HOST` holds either a token or an account whose password a credential helper supplies, and the URL does not say which.
+Refusing the form would break the second use. Appending a helper with an empty password would let the user's helpers store the token.
+The mirror's helper therefore queries the user's helpers itself, and falls back to an empty password. `HttpRemoteTest` covers both uses.

@@ -51,11 +51,38 @@ class HttpRemoteTest {
     }
 
     @Test
+    void sendsTokenInUserNameWithoutShowingOrStoringIt(@TempDir Path home) throws IOException {
+        assertThat(listRefsAs(GitHttpServer.SECRET, home)).contains("refs/heads/main");
+
+        assertThat(server.getCommandLines())
+                .anyMatch(line -> line.contains("git-remote-http"))
+                .noneMatch(line -> line.contains(GitHttpServer.SECRET));
+        assertThat(home.resolve(".git-credentials")).doesNotExist();
+    }
+
+    @Test
+    void asksHelperOfUserForMissingPassword(@TempDir Path home) throws IOException {
+        String otherAccount = server.getUrl().replace("ada:", "mei:");
+        Files.write(home.resolve(".git-credentials"), List.of(otherAccount, server.getUrl()));
+
+        assertThat(listRefsAs("ada", home)).contains("refs/heads/main");
+    }
+
+    @Test
     void ignoresCredentialSettingsOfUser(@TempDir Path home) throws IOException {
         Files.writeString(
                 home.resolve(".gitconfig"), "[credential]\nhelper = store\nusername = mei\nuseHttpPath = true\n");
         mirror.getRemoteGit().withVariable("HOME", home.toString()).runCommand("ls-remote", Mirror.REMOTE);
 
         assertThat(home.resolve(".git-credentials")).doesNotExist();
+    }
+
+    private String listRefsAs(String userName, Path home) throws IOException {
+        Files.writeString(home.resolve(".gitconfig"), "[credential]\nhelper = store\n");
+        return Mirror.open(home.resolve("mirror"), server.getUrl().replaceFirst("//.*@", "//" + userName + "@"))
+                .getRemoteGit()
+                .withVariable("HOME", home.toString())
+                .runCommand("ls-remote", Mirror.REMOTE)
+                .output();
     }
 }

@@ -32,7 +32,8 @@ public final class GitHttpServer implements AutoCloseable {
         server.createContext("/", this::runBackend).setAuthenticator(new BasicAuthenticator("git") {
             @Override
             public boolean checkCredentials(String user, String password) {
-                return !passwordRevoked && user.equals("ada") && password.equals(SECRET + "@/ +'");
+                boolean isToken = user.equals(SECRET) && password.isEmpty();
+                return !passwordRevoked && (isToken || (user.equals("ada") && password.equals(SECRET + "@/ +'")));
             }
         });
         server.start();
