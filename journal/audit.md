@@ -6,7 +6,7 @@ audit's author, a model that wrote none of mergeq, listed the promises from the 
 
 ## What is promised
 
-`audit/checks/promises.py` names the 42 properties that are checked. This table lists the promises by source.
+`audit/checks/promises.py` names the 45 properties that are checked. This table lists the promises by source.
 
 | Source | Exercised | Not exercised by this audit |
 | --- | --- | --- |
@@ -16,10 +16,10 @@ audit's author, a model that wrote none of mergeq, listed the promises from the 
 | P4 | No definite response, commit, build start or push, with a majority paused or killed | Network partitions and message loss |
 | P5 | Cancellation in the refuting transition; release within 2 s of the stop outside faults | That the next planning round uses the slot |
 | P6 | One release, one start, the funded session, no duplicate path | A crash at a chosen step of dispatch: kills are at random times |
-| http-api, cli | Linearizable reads across changes and coordinators; counts; list order and paging; idempotence; cancellation races; retry hints; the exit status of `submit --wait` | Batches, list filters, size limits, `queue_full`, `cursor_expired`, `replay` |
+| http-api, cli | Linearizable reads across changes and coordinators; counts; list order, filters and paging; batches; idempotence; cancellation races; retry hints; the exit status of `submit --wait` | Size limits, `queue_full`, `cursor_expired`, `replay` |
 | controls | Budget, pause and drain apply once and in order across retries, and have their effect | Urgency, `stale_control` |
 | storage, monitoring | The same gapless events on every coordinator, by long poll and by resumed stream | Retention, format versions, metrics, the web page |
-| replication, recovery | Restart of one, two or all; an empty disk; an older disk whose node restarts with only a lagging peer | 1 or 5 coordinators, damaged or full disks, replacement while the old process runs, backup and restore |
+| replication, recovery | Restart of one, two or all; an empty disk; an older disk whose node restarts with only a lagging peer; damaged git mirrors, with and without a restart | 1 or 5 coordinators, damaged or full disks, replacement while the old process runs, backup and restore |
 | architecture, workers | Killed, terminated and paused workers, also past the lease | The timing table; that a short quorum loss loses no build; log rotation |
 | builds | No process, a daemon included, outlives its build or lease; results follow exit statuses; no token in the environment; a served log is the build's | Timeouts, `builds_lost`, a killed watchdog, log truncation, retention and availability |
 | landing | Exactly once with the leader killed or paused during a push; direct pushes are kept and force new builds; holds; no innocent change fails for a broken mainline, an outage or a hook; conflicts; each commit's paths | Force-pushes, a hook that reports an outage, authors and messages |
@@ -51,3 +51,65 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 - `5d80ccb` ignores builds without a recorded stop while the cluster is busy. Every fault test verifies a saved log, which counts
   as ended, so those are as strict as before. `verify` on a busy cluster now misses an excess of builds that still run or whose
   worker was killed; repeat it once the queue is idle.
+
+## Second audit
+
+Another auditor, who also wrote none of mergeq, repeated the audit on the changes since the release `c6d56b6`, with three more
+properties:
+
+- **Batches** enter in order and in one commit. Half of them hold one change with an unknown parent, conflicting content or a
+  blank target.
+- **Filtered lists** must equal the list that the log gives at one cursor during the request. This also tests the author index
+  and the history that another thread writes.
+- **Mirror repair.** The driver zeroes every object of a running leader or worker, or a third of the loose objects and refs of
+  a killed one, and requires `git fsck` to pass within 60 s. As a control, `c6d56b6` repaired none of 5 mirrors and stalled.
+
+### Runs
+
+`audit/run` and the simulation shared a 32-core machine, at load averages of 28 to 76. The fault tests used the hardware of
+`docs/promises.md`. The seed is 1 unless stated.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `audit/run` | `a5fcc02` | No violation |
+| `audit/run`, seeds 1 to 3 | `d4d5655` | No violation |
+| `tools/simulate-faults`, `tools/check-planted-bugs` | `d4d5655` | 10,000 seeds pass; 11 of 11 bugs are found |
+| `fault-test random` | `d4d5655` | Passes 168 faults. The replay counts 2 false rejections in 12,086 changes |
+| `fault-test random --seed 2 --seconds 900` | `d4d5655` | Passes 81 faults |
+| `fault-test git --branches 300` | `d4d5655` | Passes 91 faults |
+| `fault-test failover`, `quorum-loss`, `dead-worker` | `d4d5655` | Pass. Median and worst failover: 1.02 and 1.17 s after a kill, 1.62 and 2.48 s after a pause |
+| Machines, mixed faults | `a5fcc02` | **Fails** the replay's check: early stamps |
+| Machines, the same faults | `d4d5655` | Passes |
+| Machines, 13 power losses | `d4d5655` | **Fails** `verify`: P5 after a slow restart |
+| The same without the second cluster, as a diagnosis | `d4d5655` | Passes |
+| Machines, 13 power losses | `8adbb5c` | Passes, but does not count: the previous run's `git daemon` still held the port, so the second cluster had no load |
+
+On the machines, a second cluster landed the branches of the audit's client, and the audit's checker read its record with a clock
+tolerance of 100 ms. It found no violation in any run that it checked. Every power loss damaged the node's git mirror, and the node
+repaired it. The workers' activity logs were on a disk that kept its power. Two coordinators' clocks were an hour ahead and an
+hour behind during the last 3 power losses of the mixed faults, and during all 13 of the other runs.
+
+### Findings
+
+| Observation | Cause | Resolution |
+| --- | --- | --- |
+| After 1 of 3 power losses with wrong clocks, the leader stamped about 65 events 17 s early. P1 to P6 held | The fix of `8cca977` waited 1 s for the third clock, which answered after about 1.5 s. That node answered on its state thread, which was probably replaying the log | `d4d5655` answers on another thread and waits up to 5 s. No later power loss showed an early stamp. From the code, one remains possible after that timeout, or if a wrong clock lags by just the downtime |
+| A node that restarted with its clock behind logged and counted old events again | It told replayed events from new ones by the local clock | `d4d5655` skips the events before readiness |
+| `verify` reported a slot that was held for 5.7 s outside a fault and the 15 s after it | The ninth restart took 20 s to its first commit, against 8 s for the first. The elected node needed 11.7 s to become ready, and its followers 4 s. No process ran for a whole snapshot interval, so the replay probably grew, and two coordinators shared 4 cores: alone, restarts took 5 to 8 s | `8adbb5c` saves a snapshot after a long replay. A node can still win an election before its replay ends |
+| Under `random`, the queue lands a fraction of its arrivals | With seed 2, lost builds and those of suspected workers took 57% of the slot time during the faults, and passed builds 17%. One cancelled build held its slot for 355 s; every election restarts the lease timers | Not changed, because P3 rests on that restart. `docs/promises.md` states the cost |
+| The checker raised `KeyError` on the record of a queue that never emptied | It expected a verdict on every landed change | It reports a violation |
+
+### Review of changes to tests
+
+| Commit | Verdict |
+| --- | --- |
+| `9da8f80`, git fault test | Stricter: it adds a pause of every worker and changes no check. It does not fail if it never sees a long build |
+| `789986d` with `249d099`, `verify` | Identical without a restore. With one, only a build whose id, session and start time fit the discarded period needs no funding. It must still start once and stop before the next epoch builds |
+| `f0ffa09` with `322b085`, refund benchmark | Valid, but a different metric and workload, so figures from before are not comparable. Stricter: the slowest refund counts, and only started builds. Narrower: unrelated cancellations do not count. A slot that is never respent adds no time, so quote that count too |
+| `a5fcc02`, planted bug | The same edit, with an unambiguous match |
+| `d4d5655`, `stopsWaitingForSilentPeer` | Its limit rises from 2 s to 5 s with the documented timeout. A new test requires that an ordinary failover does not wait |
+| `e3ada31`, git fault test | The records confirm the [diagnosis](build-watchdog.md#a-timeout-of-the-fault-test). Worker faults ended 17 of the 21 builds, and one still ran. Of the 3 that were cancelled on a healthy worker, only one could have reached its timeout, and a verdict needs two. Safety checks are unchanged. Liveness is weaker in one case: an endless change with fewer than two failures gets 180 s more, without faults |
+| Other changes to fault tests and checkers up to `8adbb5c` | Moves, renames and added cases. No limit, timing, workload or seed changed |
+
+The simulation runs the planner on the state thread's event loop, so it does not cover their concurrency; the real processes do.
+No run covered 5 coordinators on real processes, a restore, a rolling upgrade, the byte limits, or HTTP and SSH remotes.
