@@ -79,6 +79,12 @@ CPU time fell by 45% in both, so both use the flag. Wall time was worse in two o
 shared. The guess that `SimulationTest` would slow down was wrong (37 s against 34 s in the last pair). The cost is that the
 suite never runs code that C2 compiled; the long fault tests and the audit do.
 
+## The last run
+
+As a new user on JDK 25 and 2 cores, from an empty Maven repository, `./mergeq demo` passed at `d4d5655` in 170 s, build included.
+`./mvnw verify` failed one test, which expected the shell's `not found` and got `Permission denied`, because `PATH` held an unreadable
+directory. The test's script now sets `PATH`, and the suite passed at `8adbb5c` in 20 min 38 s.
+
 ## Left as it is
 
 - `mergeq cluster status` reports the coordinators of other machines as `down`. The deployment page says so.
@@ -89,4 +95,4 @@ suite never runs code that C2 compiled; the long fault tests and the audit do.
 ## Not checked
 
 - The units under a running systemd, so neither `Restart=` nor the stop of a worker's control group.
-- A remote over SSH or HTTPS, a Prometheus server, completion in Zsh, and a JRE without a JDK.
+- A remote over HTTPS ([HTTP and SSH](real-remotes.md) were), a Prometheus server, completion in Zsh, and a JRE without a JDK.
