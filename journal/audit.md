@@ -66,26 +66,30 @@ properties:
 
 ### Runs
 
-`audit/run` and the simulation shared a 32-core machine, at load averages of 28 to 76. The fault tests used the hardware of
+`audit/run` and the simulation shared a 32-core machine, at load averages of 24 to 76. The fault tests used the hardware of
 `docs/promises.md`. The seed is 1 unless stated.
 
 | Run | Commit | Result |
 | --- | --- | --- |
 | `audit/run` | `a5fcc02` | No violation |
-| `audit/run`, seeds 1 to 3 | `d4d5655` | No violation |
-| `tools/simulate-faults`, `tools/check-planted-bugs` | `d4d5655` | 10,000 seeds pass; 11 of 11 bugs are found |
+| `audit/run`, seeds 1 to 3 | `d4d5655`, `8adbb5c` | No violation |
+| `audit/run --seed 4` | `3ba284a` | No violation |
+| `tools/simulate-faults`, `tools/check-planted-bugs` | `d4d5655`, `8adbb5c` | 10,000 seeds pass; 11 of 11 bugs are found |
 | `fault-test random` | `d4d5655` | Passes 168 faults. The replay counts 2 false rejections in 12,086 changes |
 | `fault-test random --seed 2 --seconds 900` | `d4d5655` | Passes 81 faults |
+| `fault-test random --seconds 900` | `8adbb5c` | Passes 85 faults |
 | `fault-test git --branches 300` | `d4d5655` | Passes 91 faults |
 | `fault-test failover`, `quorum-loss`, `dead-worker` | `d4d5655` | Pass. Median and worst failover: 1.02 and 1.17 s after a kill, 1.62 and 2.48 s after a pause |
+| The same three | `8adbb5c` | Pass, with the figures of `docs/promises.md` |
 | Machines, mixed faults | `a5fcc02` | **Fails** the replay's check: early stamps |
 | Machines, the same faults | `d4d5655` | Passes |
 | Machines, 13 power losses | `d4d5655` | **Fails** `verify`: P5 after a slow restart |
 | The same without the second cluster, as a diagnosis | `d4d5655` | Passes |
 | Machines, 13 power losses | `8adbb5c` | Passes, but does not count: the previous run's `git daemon` still held the port, so the second cluster had no load |
+| Machines, 13 power losses | `8adbb5c` | Passes `verify` and the replay's checks. The second cluster's record **fails** one P3 check: clock drift |
 
 On the machines, a second cluster landed the branches of the audit's client, and the audit's checker read its record with a clock
-tolerance of 100 ms. It found no violation in any run that it checked. Every power loss damaged the node's git mirror, and the node
+tolerance of 100 ms. Only the last run had violations. Every power loss damaged the node's git mirror, and the node
 repaired it. The workers' activity logs were on a disk that kept its power. Two coordinators' clocks were an hour ahead and an
 hour behind during the last 3 power losses of the mixed faults, and during all 13 of the other runs.
 
@@ -95,7 +99,8 @@ hour behind during the last 3 power losses of the mixed faults, and during all 1
 | --- | --- | --- |
 | After 1 of 3 power losses with wrong clocks, the leader stamped about 65 events 17 s early. P1 to P6 held | The fix of `8cca977` waited 1 s for the third clock, which answered after about 1.5 s. That node answered on its state thread, which was probably replaying the log | `d4d5655` answers on another thread and waits up to 5 s. No later power loss showed an early stamp. From the code, one remains possible after that timeout, or if a wrong clock lags by just the downtime |
 | A node that restarted with its clock behind logged and counted old events again | It told replayed events from new ones by the local clock | `d4d5655` skips the events before readiness |
-| `verify` reported a slot that was held for 5.7 s outside a fault and the 15 s after it | The ninth restart took 20 s to its first commit, against 8 s for the first. The elected node needed 11.7 s to become ready, and its followers 4 s. No process ran for a whole snapshot interval, so the replay probably grew, and two coordinators shared 4 cores: alone, restarts took 5 to 8 s | `8adbb5c` saves a snapshot after a long replay. A node can still win an election before its replay ends |
+| `verify` reported a slot that was held for 5.7 s outside a fault and the 15 s after it | The ninth restart took 20 s to its first commit, against 8 s for the first. The elected node needed 11.7 s to become ready, and its followers 4 s. No process ran for a whole snapshot interval, so the replay probably grew, and two coordinators shared 4 cores: alone, restarts took 5 to 8 s | `8adbb5c` saves a snapshot after a long replay, and the same restarts take 7 to 12 s. A node can still win an election before its replay ends |
+| In the last run's git cluster, 72 cases showed a build starting up to 124 ms before the stamp of its funding | Clock drift beyond the tolerance, by inference: all were on one worker, whose releases were also stamped at least 118 ms after its stops. That offset had grown from about 35 ms and 60 ms in earlier runs. Its builds all ended before a client saw their release | The tolerance is unchanged, and the run was not repeated. Synchronize the clocks before each run |
 | Under `random`, the queue lands a fraction of its arrivals | With seed 2, lost builds and those of suspected workers took 57% of the slot time during the faults, and passed builds 17%. One cancelled build held its slot for 355 s; every election restarts the lease timers | Not changed, because P3 rests on that restart. `docs/promises.md` states the cost |
 | The checker raised `KeyError` on the record of a queue that never emptied | It expected a verdict on every landed change | It reports a violation |
 
