@@ -100,7 +100,7 @@ hour behind during the last 3 power losses of the mixed faults, and during all 1
 | After 1 of 3 power losses with wrong clocks, the leader stamped about 65 events 17 s early. P1 to P6 held | The fix of `8cca977` waited 1 s for the third clock, which answered after about 1.5 s. That node answered on its state thread, which was probably replaying the log | `d4d5655` answers on another thread and waits up to 5 s. No later power loss showed an early stamp. From the code, one remains possible after that timeout, or if a wrong clock lags by just the downtime |
 | A node that restarted with its clock behind logged and counted old events again | It told replayed events from new ones by the local clock | `d4d5655` skips the events before readiness |
 | `verify` reported a slot that was held for 5.7 s outside a fault and the 15 s after it | The ninth restart took 20 s to its first commit, against 8 s for the first. The elected node needed 11.7 s to become ready, and its followers 4 s. No process ran for a whole snapshot interval, so the replay probably grew, and two coordinators shared 4 cores: alone, restarts took 5 to 8 s | `8adbb5c` saves a snapshot after a long replay, and the same restarts take 7 to 12 s. A node can still win an election before its replay ends |
-| In the last run's git cluster, 72 cases showed a build starting up to 124 ms before the stamp of its funding | Clock drift beyond the tolerance, by inference: all were on one worker, whose releases were also stamped at least 118 ms after its stops. That offset had grown from about 35 ms and 60 ms in earlier runs. Its builds all ended before a client saw their release | The tolerance is unchanged, and the run was not repeated. Synchronize the clocks before each run |
+| In the last run's git cluster, 72 cases showed a build starting up to 124 ms before the stamp of its funding | Clock drift beyond the tolerance, by inference: all were on one worker, whose releases were also stamped at least 118 ms after its stops. That offset had grown from about 35 ms and 60 ms in earlier runs. Its builds all ended before a client saw their release. The other cluster's records agree: minute by minute, its starts and stops put that machine's clock 108 to 136 ms behind the queue's | The tolerance is unchanged, and the run was not repeated. Synchronize the clocks before each run |
 | Under `random`, the queue lands a fraction of its arrivals | With seed 2, lost builds and those of suspected workers took 57% of the slot time during the faults, and passed builds 17%. One cancelled build held its slot for 355 s; every election restarts the lease timers | Not changed, because P3 rests on that restart. `docs/promises.md` states the cost |
 | The checker raised `KeyError` on the record of a queue that never emptied | It expected a verdict on every landed change | It reports a violation |
 
