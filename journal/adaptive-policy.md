@@ -168,6 +168,10 @@ random subset of the young, untested dependencies. Twelve older ranges of three 
 With every change on one target (100 an hour, budget 100, 16 seeds), where pooling should gain most, p99 rose from 66.5 to 90 or
 more. The likely cause, not confirmed, is that a pool is a path, which any verdict can refute, while a probe always finishes. Dropped.
 
+One run of that prototype (one target, 200 an hour, budget 400, seed 15) never left a planning round. Each step of a belief update
+solved the failure groups again, which made the beliefs stale again. The policy shares that code, so groups are now solved at most
+50 times without new evidence. No input is known that shows this without the prototype, so it has no regression test.
+
 ## Evaluation with ten seeds
 
 The targets are medians of ten seeds, and `scale-10x` had been evaluated on three. The policy's rules are unchanged, so the

@@ -38,6 +38,9 @@ public final class OutcomeModel {
     /** Groups that share causes update each other for at most this many passes per round. */
     private static final int MAX_PROPAGATION_PASSES = 3;
 
+    /** Groups and beliefs update each other and can oscillate, so an update would never complete without this limit. */
+    private static final int MAX_SOLVES_WITHOUT_EVIDENCE = 50;
+
     // A conflict takes two changes, so its prior mixes the mean defect probability with the change's own.
     private static final double CONFLICT_MEAN_WEIGHT = 0.48;
     private static final double CONFLICT_OWN_WEIGHT = 0.37;
@@ -56,6 +59,7 @@ public final class OutcomeModel {
     private final TargetIndex targetIndex = new TargetIndex();
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
     private final Deque<FailureGroup> staleGroups = new ArrayDeque<>();
+    private int solveCountSinceEvidence;
 
     public OutcomeModel(FailurePriors priors) {
         this.priors = priors;
@@ -107,6 +111,7 @@ public final class OutcomeModel {
     }
 
     public void removeChange(ChangeOutcome outcome) {
+        solveCountSinceEvidence = 0;
         ChangeBelief belief = beliefs.remove(outcome.spec().id());
         if (belief == null) {
             return;
@@ -122,6 +127,7 @@ public final class OutcomeModel {
     }
 
     public void observePass(BuildSpec build) {
+        solveCountSinceEvidence = 0;
         ChangeBelief head = beliefs.get(build.head());
         if (head == null) {
             return;
@@ -139,6 +145,7 @@ public final class OutcomeModel {
 
     /** Adds a failed build, every included change of which is pending or landed. */
     public void observeFailure(BuildSpec build, List<String> failedTargets) {
+        solveCountSinceEvidence = 0;
         ChangeBelief head = beliefs.get(build.head());
         if (head == null) {
             return;
@@ -181,7 +188,10 @@ public final class OutcomeModel {
 
     /** Does the work of {@link #updateBeliefs} for about {@code causeCount} causes, and returns whether it is complete. */
     public boolean continueUpdate(long causeCount, Consumer<ChangeBelief> listener) {
-        solveStaleGroups();
+        if (!staleGroups.isEmpty() && solveCountSinceEvidence < MAX_SOLVES_WITHOUT_EVIDENCE) {
+            solveCountSinceEvidence++;
+            solveStaleGroups();
+        }
         for (long remaining = causeCount; remaining > 0 && !staleBeliefs.isEmpty(); ) {
             ChangeBelief belief = staleBeliefs.remove();
             if (!belief.isResolved()) {
