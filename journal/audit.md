@@ -113,7 +113,7 @@ hour behind during the last 3 power losses of the mixed faults, and during all 1
 | `f0ffa09` with `322b085`, refund benchmark | Valid, but a different metric and workload, so figures from before are not comparable. Stricter: the slowest refund counts, and only started builds. Narrower: unrelated cancellations do not count. A slot that is never respent adds no time, so quote that count too |
 | `a5fcc02`, planted bug | The same edit, with an unambiguous match |
 | `d4d5655`, `stopsWaitingForSilentPeer` | Its limit rises from 2 s to 5 s with the documented timeout. A new test requires that an ordinary failover does not wait |
-| `e3ada31`, git fault test | The records confirm the [diagnosis](build-watchdog.md#a-timeout-of-the-fault-test). Worker faults ended 17 of the 21 builds, and one still ran. Of the 3 that were cancelled on a healthy worker, only one could have reached its timeout, and a verdict needs two. Safety checks are unchanged. Liveness is weaker in one case: an endless change with fewer than two failures gets 180 s more, without faults |
+| `e3ada31`, git fault test, since reverted | The records confirm the [diagnosis](build-watchdog.md#a-timeout-of-the-fault-test). Worker faults ended 17 of the 21 builds, and one still ran. Of the 3 that were cancelled on a healthy worker, only one could have reached its timeout, and a verdict needs two. Safety checks are unchanged. Liveness is weaker in one case: an endless change with fewer than two failures gets 180 s more, without faults |
 | Other changes to fault tests and checkers up to `8adbb5c` | Moves, renames and added cases. No limit, timing, workload or seed changed |
 
 The simulation runs the planner on the state thread's event loop, so it does not cover their concurrency; the real processes do.

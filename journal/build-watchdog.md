@@ -47,3 +47,6 @@ failed: `endless-0` had no verdict within 180 s, so no check ran. That change fa
 and none of its 21 builds did. The test kills or pauses each worker about every 25 s, which ended 18 of them. Three were cancelled on
 healthy workers whose coordinator was paused: the test shortens the suspicion timeout to 1 s, but a worker still changes
 coordinator after 2 s. The default timeout is 10 s.
+
+Commit e3ada31 gave that case 180 s more without faults. It was reverted, because it made the liveness check weaker. A replacement
+that is as strict needs a fault schedule that leaves an endless change two whole builds within the original 180 s.

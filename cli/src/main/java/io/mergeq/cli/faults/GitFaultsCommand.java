@@ -102,10 +102,7 @@ final class GitFaultsCommand implements Callable<Integer> {
                         () -> sampler.findLiveBuilds().stream().anyMatch(PlantedRepository::isLongBuild)
                                 || !hasPendingChanges.get());
                 pauseWorkers(injector, cluster.listNodes(NodeRole.WORKER));
-                new FaultSchedule(cluster, injector, FAULTS).injectFaults(seed, () -> {
-                    load.awaitFaultPermission();
-                    return hasPendingChanges.get();
-                });
+                new FaultSchedule(cluster, injector, FAULTS).injectFaults(seed, hasPendingChanges::get);
                 load.awaitIdleQueue();
                 hasBuilds.set(false);
             });

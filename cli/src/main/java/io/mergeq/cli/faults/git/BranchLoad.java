@@ -7,18 +7,14 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.cli.CommandException;
-import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.cluster.Polling;
 import io.mergeq.cli.verify.CheckResult;
 import io.mergeq.cli.verify.EventSource;
-import io.mergeq.core.BuildResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /** Submits planted branches, and checks what the cluster tells their authors. */
 public final class BranchLoad {
@@ -27,7 +23,6 @@ public final class BranchLoad {
 
     private final QueueClient client;
     private final List<PlantedBranch> branches;
-    private volatile boolean faultsSuspended;
 
     public BranchLoad(QueueClient client, List<PlantedBranch> branches) {
         this.client = client;
@@ -37,12 +32,14 @@ public final class BranchLoad {
     /** Submits one branch at a time, which fixes the winner of each conflict, and waits for every verdict. */
     public void runLoad() {
         branches.forEach(branch -> client.submitBranch(new BranchSubmitRequest(branch.name(), branch.name())));
-        branches.forEach(this::awaitVerdict);
-    }
-
-    /** Blocks while faults are suspended. */
-    public void awaitFaultPermission() {
-        Polling.waitUntil(() -> !faultsSuspended, PROGRESS_TIMEOUT);
+        for (PlantedBranch branch : branches) {
+            Polling.requireCondition(
+                    "a verdict on " + branch.name(),
+                    () -> client.getChange(branch.name(), Duration.ofSeconds(1))
+                            .state()
+                            .isFinal(),
+                    PROGRESS_TIMEOUT);
+        }
     }
 
     public void awaitIdleQueue() {
@@ -76,33 +73,6 @@ public final class BranchLoad {
                         "clients",
                         "each of " + logCount + " builds that failed a change has its log",
                         wrongLogs));
-    }
-
-    /**
-     * An endless change fails only after two of its builds have reached their timeout, which continuous worker faults can
-     * prevent. In that case alone, the queue gets a second period, without faults.
-     */
-    private void awaitVerdict(PlantedBranch branch) {
-        BooleanSupplier isFinal = () ->
-                client.getChange(branch.name(), Duration.ofSeconds(1)).state().isFinal();
-        if (Polling.waitUntil(isFinal, PROGRESS_TIMEOUT)) {
-            return;
-        }
-        long failureCount = client.getChange(branch.name()).builds().stream()
-                .filter(build -> build.result() == BuildResult.FAILED)
-                .count();
-        if (!branch.hasEndlessBuild() || failureCount > 1) {
-            throw new CommandException(
-                    ExitStatus.NEGATIVE_RESULT,
-                    "%s has no verdict after %d s and %d failed builds"
-                            .formatted(branch.name(), PROGRESS_TIMEOUT.toSeconds(), failureCount));
-        }
-        faultsSuspended = true;
-        try {
-            Polling.requireCondition("a verdict on " + branch.name() + " without faults", isFinal, PROGRESS_TIMEOUT);
-        } finally {
-            faultsSuspended = false;
-        }
     }
 
     private Optional<String> findLogError(String change, String build) {

@@ -16,8 +16,4 @@ public record PlantedBranch(
     public PlantedBranch {
         files = Map.copyOf(files);
     }
-
-    boolean hasEndlessBuild() {
-        return files.keySet().stream().anyMatch(path -> path.endsWith(".endless"));
-    }
 }
