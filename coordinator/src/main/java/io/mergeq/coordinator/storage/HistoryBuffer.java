@@ -8,6 +8,7 @@ import io.mergeq.core.HeapSizes;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
@@ -81,17 +82,17 @@ final class HistoryBuffer implements AutoCloseable {
     void appendEvents(Transition transition) {
         HistoryPosition previous = position;
         long sequence = previous.eventCount();
-        long byteCount = 0;
+        long[] byteCounts =
+                transition.events().stream().mapToLong(HeapSizes::estimateBytes).toArray();
         for (QueueEvent event : transition.events()) {
             sequence++;
-            byteCount += HeapSizes.estimateBytes(event);
             eventsBySequence.addItem(sequence, new LoggedEvent(sequence, transition.timeMs(), event));
         }
-        addWrite(byteCount, () -> {
+        addWrite(Arrays.stream(byteCounts).sum(), () -> {
             eventTable.appendEvents(transition);
             long writtenSequence = previous.eventCount();
-            for (QueueEvent event : transition.events()) {
-                eventsBySequence.recordWrite(++writtenSequence, HeapSizes.estimateBytes(event));
+            for (long byteCount : byteCounts) {
+                eventsBySequence.recordWrite(++writtenSequence, byteCount);
             }
         });
         position = new HistoryPosition(previous.finalChangeCount(), sequence);

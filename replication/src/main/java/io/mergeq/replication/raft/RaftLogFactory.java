@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Random;
 
 /** Assembles a {@link RaftLog} from its storage, restart gate, services and periodic tasks. */
 public final class RaftLogFactory {
@@ -53,8 +52,7 @@ public final class RaftLogFactory {
         SnapshotScrubber scrubber =
                 new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
-        SnapshotScheduler scheduler =
-                new SnapshotScheduler(node, gate, options, adapter::getEntriesSinceSnapshot, new Random());
+        SnapshotScheduler scheduler = new SnapshotScheduler(node, gate, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
         PeriodicTasks tasks = new PeriodicTasks();
         RaftLog<C> log = new RaftLog<>(node, readBarrier, tasks);

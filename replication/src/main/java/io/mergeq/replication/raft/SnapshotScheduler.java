@@ -2,8 +2,8 @@ package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.util.Utils;
 import io.mergeq.replication.RaftLogOptions;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
 
 /**
  * Decides when to save a snapshot. Each one truncates the log up to the previous one, so two snapshots during a peer's
@@ -23,19 +23,14 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
     private long dueAtMs;
     private boolean caughtUp;
 
-    SnapshotScheduler(
-            RaftNode node,
-            RestartGate gate,
-            RaftLogOptions options,
-            LongSupplier entriesSinceSnapshot,
-            RandomGenerator random) {
+    SnapshotScheduler(RaftNode node, RestartGate gate, RaftLogOptions options, LongSupplier entriesSinceSnapshot) {
         this.node = node;
         this.gate = gate;
         this.options = options;
         this.entriesSinceSnapshot = entriesSinceSnapshot;
         // Nodes that start together then save their snapshots at different times.
         long intervalMs = options.snapshotInterval().toMillis();
-        dueAtMs = Utils.monotonicMs() + random.nextLong(intervalMs / 2, intervalMs);
+        dueAtMs = Utils.monotonicMs() + ThreadLocalRandom.current().nextLong(intervalMs / 2, intervalMs);
     }
 
     void recordDownloadRequest() {
