@@ -118,3 +118,11 @@ hour behind during the last 3 power losses of the mixed faults, and during all 1
 
 The simulation runs the planner on the state thread's event loop, so it does not cover their concurrency; the real processes do.
 No run covered 5 coordinators on real processes, a restore, a rolling upgrade, the byte limits, or HTTP and SSH remotes.
+
+## A run during wall-clock steps
+
+`audit/run` at `107afaf` reported 2,582 violations of five properties, all of which compare times from different processes. A git
+build is timed both by its command, on the wall clock, and by its worker, on the monotonic clock. Their difference shows that the
+machine's wall clock stepped forward by 13 s and then by 97 s. Within each worker session, which has one clock, no build overlapped
+one that was funded after its release (345,379 pairs). With a monitored, steady clock, the same commit and seed gave no violation,
+and so did `a4f61cf` beside the test suite. The author of the code made these runs. The audit does not detect such a step.
