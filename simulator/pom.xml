@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>mergeq-simulator</artifactId>
   <description>Workloads, virtual-time runs and the history checker</description>
