@@ -11,10 +11,17 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The counters and histograms that events update. Label values are enum constants, never users' text. */
 final class EventMetrics {
+    private static final List<Duration> LATENCY_BUCKET_BOUNDS = Stream.concat(
+                    Stream.of(1, 2, 5, 10, 15, 20, 30, 45).map(Duration::ofSeconds),
+                    Stream.of(1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 60, 75, 90, 120, 180, 240, 480)
+                            .map(Duration::ofMinutes))
+            .toList();
+
     private final MeterRegistry registry;
     private final Timer landLatency;
 
@@ -22,10 +29,7 @@ final class EventMetrics {
         this.registry = registry;
         this.landLatency = Timer.builder("mergeq.land.latency")
                 .description("Time from acceptance to landing")
-                .serviceLevelObjectives(
-                        IntStream.of(1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 60, 75, 90, 120, 180, 240, 480)
-                                .mapToObj(Duration::ofMinutes)
-                                .toArray(Duration[]::new))
+                .serviceLevelObjectives(LATENCY_BUCKET_BOUNDS.toArray(Duration[]::new))
                 .register(registry);
         // Prometheus computes no increase for the first sample of a series, so every series starts at 0.
         for (BuildKind kind : BuildKind.values()) {

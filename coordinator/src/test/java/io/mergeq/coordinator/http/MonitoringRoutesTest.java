@@ -85,6 +85,7 @@ class MonitoringRoutesTest {
                                 "mergeq_builds_finished_total{kind=\"speculative\",result=\"passed\"} 1.0",
                                 "mergeq_final_changes_total{state=\"landed\"} 1.0",
                                 "mergeq_land_latency_seconds_bucket{le=\"3600.0\"} 1")
+                        .anyMatch(line -> line.startsWith("mergeq_land_latency_seconds_bucket{le=\"1.0\"}"))
                         .noneMatch(line -> line.contains("secret") || line.contains("alice")));
     }
 
