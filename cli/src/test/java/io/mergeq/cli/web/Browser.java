@@ -1,15 +1,12 @@
 package io.mergeq.cli.web;
 
+import static io.mergeq.cli.testing.InstalledPrograms.requireProgram;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.mergeq.cli.testing.CommandProcess;
-import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.By;
@@ -49,13 +46,6 @@ final class Browser implements AutoCloseable {
                         .usingDriverExecutable(requireProgram("chromedriver"))
                         .build(),
                 options);
-    }
-
-    /** Skips the test if the browser is missing, except in CI. */
-    static void assumeInstalled() {
-        boolean isInstalled = findProgram("chromium").isPresent()
-                && findProgram("chromedriver").isPresent();
-        assumeTrue(isInstalled || "true".equals(System.getenv("CI")), "chromium and chromedriver are not on PATH");
     }
 
     /** Waits until the first element that matches {@code selector} shows every one of {@code expectedTexts}. */
@@ -103,16 +93,5 @@ final class Browser implements AutoCloseable {
                 .pollDelay(Duration.ZERO)
                 .ignoreExceptionsInstanceOf(WebDriverException.class)
                 .untilAsserted(operation::run);
-    }
-
-    private static File requireProgram(String name) {
-        return findProgram(name).orElseThrow(() -> new AssertionError(name + " is not on PATH"));
-    }
-
-    private static Optional<File> findProgram(String name) {
-        return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
-                .map(directory -> new File(directory, name))
-                .filter(File::canExecute)
-                .findFirst();
     }
 }

@@ -35,7 +35,6 @@ class GitWebPageIT {
 
     @BeforeAll
     static void startClusterAndBrowser(@TempDir Path directory) throws IOException {
-        Browser.assumeInstalled();
         browser = new Browser(directory.resolve("profile"));
         remote = new TestRemote(directory);
         Path root = directory.resolve("cluster");

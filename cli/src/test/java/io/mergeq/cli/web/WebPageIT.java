@@ -35,7 +35,6 @@ class WebPageIT {
 
     @BeforeAll
     static void startClusterAndBrowser(@TempDir Path directory) {
-        Browser.assumeInstalled();
         browser = new Browser(directory.resolve("profile"));
         cluster = ProcessCluster.start(directory.resolve("cluster"), "--coordinators", 1, "--workers", 1);
         client = cluster.createClient();
