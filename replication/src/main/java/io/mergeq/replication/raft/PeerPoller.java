@@ -60,6 +60,11 @@ final class PeerPoller {
                 response -> new PeerState(response.getTerm(), getLogPosition(response), response.getReady())));
     }
 
+    /** Returns the answers by peer id, without any effect on the gate or on incarnations. The gate must have a bound. */
+    Map<String, PeerStateResponse> readPeerStates() throws InterruptedException {
+        return requestStates(Incarnations.getDefaultInstance());
+    }
+
     /** Waits while the id is in use, so that a replaced machine that starts again does not displace its replacement. */
     private void claimNodeId(Map<String, PeerStateResponse> responses) throws IOException {
         Set<String> witnessIds = Maps.filterValues(responses, PeerStateResponse::getSenderIdInUse)

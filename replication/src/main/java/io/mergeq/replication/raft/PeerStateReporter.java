@@ -15,6 +15,7 @@ record PeerStateReporter(RaftNode node, IncarnationTable incarnations, StorageRe
                 .setLastLogTerm(state.logPosition().term())
                 .setLastLogIndex(state.logPosition().index())
                 .setReady(state.ready())
+                .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())
                 .setIncarnations(incarnations.getEntries())
                 .setSenderIdInUse(incarnations.isActive(request.getSenderId()))

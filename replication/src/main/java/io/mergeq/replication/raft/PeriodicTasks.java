@@ -14,9 +14,9 @@ final class PeriodicTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    // Polling the peers and verifying a snapshot each block one thread.
+    // The restart gate, a leadership transfer and the verification of a snapshot each block one thread.
     private final ScheduledExecutorService executor =
-            Executors.newScheduledThreadPool(3, new NamedThreadFactory("raft-periodic-", true));
+            Executors.newScheduledThreadPool(4, new NamedThreadFactory("raft-periodic-", true));
 
     /** A unit of periodic work. */
     interface Action {

@@ -57,6 +57,17 @@ final class RaftNode extends NodeImpl {
         return readLocked(() -> isLeader(false) && getTerm() == term);
     }
 
+    /** Returns whether this node leads and has not applied all committed entries of earlier terms. */
+    boolean isReplayingLeader() {
+        return readLocked(() -> {
+            if (!isLeader(false)) {
+                return false;
+            }
+            long nextIndex = getLastAppliedLogIndex() + 1;
+            return nextIndex <= getLastCommittedIndex() && getLogManager().getTerm(nextIndex) < getTerm();
+        });
+    }
+
     Optional<String> findLeaderId() {
         return Optional.ofNullable(getLeaderId()).map(PeerId::getIp);
     }
@@ -71,7 +82,7 @@ final class RaftNode extends NodeImpl {
             if (!getNodeState().isActive()) {
                 throw new ReplicationException(Reason.UNAVAILABLE, "node " + memberId + " has stopped");
             }
-            LogId lastId = ((LogManager) readField(LOG_MANAGER)).getLastLogId(false);
+            LogId lastId = getLogManager().getLastLogId(false);
             LogPosition position = new LogPosition(lastId.getTerm(), lastId.getIndex());
             if (position.term() == 0 && position.index() > 0) {
                 throw new ReplicationException(
@@ -83,7 +94,7 @@ final class RaftNode extends NodeImpl {
 
     /** Blocks until the entries that are in the log now are on disk. */
     void syncLog() {
-        ((LogManager) readField(LOG_MANAGER)).getLastLogId(true);
+        getLogManager().getLastLogId(true);
     }
 
     ReplicationStatus getStatus() {
@@ -141,6 +152,10 @@ final class RaftNode extends NodeImpl {
 
     private long getTerm() {
         return (long) readField(CURRENT_TERM);
+    }
+
+    private LogManager getLogManager() {
+        return (LogManager) readField(LOG_MANAGER);
     }
 
     private <T> T readLocked(Supplier<T> reader) {

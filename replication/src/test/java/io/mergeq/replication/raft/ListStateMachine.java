@@ -21,12 +21,20 @@ final class ListStateMachine implements LogStateMachine<String> {
     volatile long leaderTerm;
     volatile Throwable fatalError;
 
+    /** Runs before each batch of entries is applied. */
+    volatile Runnable applyHook = () -> {};
+
     synchronized List<String> getValues() {
         return List.copyOf(values);
     }
 
     @Override
-    public synchronized void applyEntries(List<CommittedEntry<String>> entries) {
+    public void applyEntries(List<CommittedEntry<String>> entries) {
+        applyHook.run();
+        appendValues(entries);
+    }
+
+    private synchronized void appendValues(List<CommittedEntry<String>> entries) {
         for (CommittedEntry<String> entry : entries) {
             String value = entry.data().toStringUtf8();
             if (value.equals(FAILING_VALUE)) {

@@ -1,0 +1,73 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.Utils;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a leader that is still applying entries of earlier terms, and so proposes nothing, with a peer that has applied
+ * them. An election cannot prefer that peer: after a restart of all nodes, the replay begins only when a leader commits.
+ *
+ * <p>The leader asks the peer to start an ordinary election, and leads until it sees the higher term. A lost request
+ * therefore changes nothing. The successor has no earlier entries to apply, so it does not transfer the leadership again.
+ */
+final class LeadershipTransfer implements PeriodicTasks.Action {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
+
+    private final RaftNode node;
+    private final PeerPoller poller;
+    private final Map<String, PeerClient> peers;
+    private final ElectionTimeout electionTimeout;
+
+    /** A transfer needs a successor for one election timeout after this time, so that a short replay causes no election. */
+    private long waitStartedAtMs = Utils.monotonicMs();
+
+    LeadershipTransfer(
+            RaftNode node, PeerPoller poller, Map<String, PeerClient> peers, ElectionTimeout electionTimeout) {
+        this.node = node;
+        this.poller = poller;
+        this.peers = peers;
+        this.electionTimeout = electionTimeout;
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        long term = node.getStatus().term();
+        Optional<String> successorId = node.isReplayingLeader() ? findSuccessorId() : Optional.empty();
+        if (successorId.isEmpty()) {
+            waitStartedAtMs = Utils.monotonicMs();
+        } else if (Utils.monotonicMs() - waitStartedAtMs >= electionTimeout.getTimeoutMs()
+                && node.isReplayingLeader()) {
+            requestElection(successorId.get(), term);
+            waitStartedAtMs = Utils.monotonicMs();
+        }
+    }
+
+    /** Returns a ready peer that has applied this node's whole log. */
+    private Optional<String> findSuccessorId() throws InterruptedException {
+        PeerState leader = node.getPeerState();
+        return poller.readPeerStates().entrySet().stream()
+                .filter(peer -> peer.getValue().getReady()
+                        && peer.getValue().getTerm() == leader.term()
+                        && peer.getValue().getAppliedIndex()
+                                == leader.logPosition().index())
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    private void requestElection(String peerId, long term) {
+        LOG.info("Transferring the leadership to {}, because this node is still replaying its log", peerId);
+        TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
+                .setGroupId(node.getGroupId())
+                .setServerId(node.getServerId().toString())
+                .setPeerId(RaftSettings.createPeerId(peerId).toString())
+                .setTerm(term)
+                .build();
+        var unused = Objects.requireNonNull(peers.get(peerId))
+                .sendUnordered(RaftMessages.encodeRequest(peerId, request), electionTimeout.getTimeoutMs());
+    }
+}
