@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,9 +44,13 @@ final class BenchmarkCluster implements Closeable {
 
     /** Returns one client for each coordinator, which uses no other. */
     List<QueueClient> createClients() {
+        return createClients(QueueClient.DEFAULT_RETRY_TIMEOUT);
+    }
+
+    List<QueueClient> createClients(Duration retryTimeout) {
         ClientConfig config = ClientConfig.load(directory.resolve("client.yaml"));
         return config.urls().stream()
-                .map(url -> new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls())))
+                .map(url -> new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), retryTimeout))
                 .toList();
     }
 

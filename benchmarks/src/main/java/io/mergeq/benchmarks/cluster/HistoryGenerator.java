@@ -39,6 +39,10 @@ final class HistoryGenerator {
         return drawSkewedName("u", AUTHOR_COUNT);
     }
 
+    String drawTarget() {
+        return drawSkewedName("t", TARGET_COUNT);
+    }
+
     void fillStore(QueueStore store, int finalCount) {
         applyCommand(store, new Command.InitializeQueue(RUNNING_BUILD_COUNT));
         applyCommand(store, new Command.OpenSession(SESSION, "worker-1", RUNNING_BUILD_COUNT));
@@ -57,9 +61,8 @@ final class HistoryGenerator {
     }
 
     private Command createSubmission(int sequence) {
-        List<String> targets = Stream.generate(() -> drawSkewedName("t", TARGET_COUNT))
-                .limit(TARGETS_PER_CHANGE)
-                .toList();
+        List<String> targets =
+                Stream.generate(this::drawTarget).limit(TARGETS_PER_CHANGE).toList();
         ChangeSpec spec = new ChangeSpec(createId(sequence), drawAuthor(), "Change " + sequence, targets, 100, null);
         Payload payload = new Payload("simulation/1", "{\"duration_s\":" + random.nextInt(720, 1500) + "}", List.of());
         byte[] digest = new byte[32];

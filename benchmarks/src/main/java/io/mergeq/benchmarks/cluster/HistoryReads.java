@@ -58,6 +58,11 @@ final class HistoryReads {
         String author = generator.drawAuthor();
         Verify.verify(measureList("list 100 of one author", client, new ChangeFilter(null, author, null)).stream()
                 .allMatch(change -> change.author().equals(author)));
+        String target = generator.drawTarget();
+        measureList("list of one target", client, new ChangeFilter(null, null, target)).stream()
+                .findFirst()
+                .ifPresent(change ->
+                        Verify.verify(client.getChange(change.id()).targets().contains(target)));
     }
 
     private void measureStatus(String name, QueueClient client, int sequence) {

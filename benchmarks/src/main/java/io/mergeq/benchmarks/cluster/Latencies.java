@@ -20,6 +20,12 @@ final class Latencies {
         samples.add(new Sample(startedAtMs, durationMs));
     }
 
+    synchronized Latencies selectFiniteSamples() {
+        Latencies finite = new Latencies();
+        samples.stream().filter(sample -> Double.isFinite(sample.durationMs())).forEach(finite.samples::add);
+        return finite;
+    }
+
     /** Returns one CSV row for each sample: {@code measure}, its start in epoch milliseconds, and its duration. */
     synchronized List<String> formatRows(String measure) {
         return samples.stream()

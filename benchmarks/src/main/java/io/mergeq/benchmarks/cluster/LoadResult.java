@@ -11,12 +11,14 @@ import java.util.Locale;
 /**
  * The measurements of a {@link LoadRun} after its warm-up.
  *
+ * @param refusal from the due time of a submission until a full queue had refused it
  * @param dispatch from the time of a build's funding entry until its worker started it
  * @param landing from the end of a build on its worker until a client had read a landing that this result decided
  */
 record LoadResult(
         Latencies acknowledgement,
         long failedRequestCount,
+        Latencies refusal,
         Latencies dispatch,
         Latencies landing,
         double eventsPerSecond,
@@ -35,6 +37,10 @@ record LoadResult(
     void print() {
         System.out.println(
                 "submit acknowledgement: " + acknowledgement + ", " + failedRequestCount + " failed requests");
+        if (failedRequestCount > 0) {
+            System.out.println("accepted submissions only: " + acknowledgement.selectFiniteSamples());
+            System.out.println("refusal by a full queue: " + refusal);
+        }
         System.out.println("funded to started: " + dispatch);
         System.out.println("deciding result to landed: " + landing);
         System.out.printf(

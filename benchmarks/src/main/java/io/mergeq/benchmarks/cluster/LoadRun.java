@@ -44,7 +44,7 @@ final class LoadRun {
         List<QueueClient> clients = cluster.createClients();
         List<NodeReport> coordinators = nodes.subList(0, clients.size());
         List<NodeReport> workers = nodes.subList(clients.size(), nodes.size());
-        OpenLoopClient submitter = new OpenLoopClient(clients);
+        OpenLoopClient submitter = new OpenLoopClient(cluster.createClients(OpenLoopClient.RETRY_TIMEOUT));
         // A follower learns of a commit last.
         QueueClient followerClient = clients.get(coordinators.get(0).leader() ? 1 : 0);
         EventFollower follower = new EventFollower(followerClient);
@@ -66,6 +66,7 @@ final class LoadRun {
         return new LoadResult(
                 acknowledgement,
                 submitter.getFailureCount(),
+                submitter.getRefusals(),
                 dispatch,
                 landing,
                 (double) entries.size() / load.durationS,

@@ -5,6 +5,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.replay.RequestSchedule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,10 +21,17 @@ import java.util.concurrent.locks.LockSupport;
  * stall counts against every request that it delays. A request waits only for the submission of the change that it names.
  */
 final class OpenLoopClient {
+    /**
+     * Below the retry delay of {@link ErrorCode#QUEUE_FULL}, so that such a refusal fails its request at once. Threads that
+     * slept for that delay would postpone every later request.
+     */
+    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
+
     private static final int THREAD_COUNT = 192;
 
     private final List<QueueClient> clients;
     private final Latencies acknowledgements = new Latencies();
+    private final Latencies refusals = new Latencies();
     private final LongAdder failureCount = new LongAdder();
 
     OpenLoopClient(List<QueueClient> clients) {
@@ -65,9 +73,14 @@ final class OpenLoopClient {
         return acknowledgements;
     }
 
-    /** Returns the number of requests that failed, or that could not be sent within the client's retry timeout. */
+    /** Returns the number of requests that failed, or that could not be sent within the default retry timeout. */
     long getFailureCount() {
         return failureCount.sum();
+    }
+
+    /** Returns the latencies of the failed requests that a full queue refused, including those of the warm-up. */
+    Latencies getRefusals() {
+        return refusals;
     }
 
     private double sendRequest(QueueClient client, RequestSchedule.Step step, long dueNanos) {
@@ -81,6 +94,9 @@ final class OpenLoopClient {
                 client.submitChange(step.submission());
             }
         } catch (ApiException e) {
+            if (e.getCode() == ErrorCode.QUEUE_FULL) {
+                refusals.addSample((System.nanoTime() - dueNanos) / 1e6);
+            }
             if (e.getCode() != ErrorCode.CHANGE_FINAL) {
                 if (failureCount.sum() == 0) {
                     System.err.println("first failed request: " + step.id() + ": " + e.getMessage());
