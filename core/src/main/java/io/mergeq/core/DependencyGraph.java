@@ -34,6 +34,11 @@ final class DependencyGraph {
         return Collections.unmodifiableCollection(changesByAuthor.getOrDefault(author, Set.of()));
     }
 
+    /** Returns the changes whose targets literally include {@code target}, in queue order. */
+    List<PendingChange> getChangesByTarget(String target) {
+        return Collections.unmodifiableList(changesByTarget.getOrDefault(target, List.of()));
+    }
+
     @Nullable
     PendingChange findChange(ChangeId id) {
         return changes.get(id);

@@ -79,6 +79,21 @@ final class QueueState implements QueueView {
     }
 
     @Override
+    public Collection<PendingChange> listChangesByTarget(String target) {
+        if (target.equals(ChangeSpec.ALL_TARGETS)) {
+            return getPendingAndHeldChanges();
+        }
+        List<PendingChange> heldChanges = getMainline().getHeldChanges().stream()
+                .filter(change -> change.getSpec().affectsTarget(target))
+                .toList();
+        return Stream.of(
+                        heldChanges, graph.getChangesByTarget(target), graph.getChangesByTarget(ChangeSpec.ALL_TARGETS))
+                .flatMap(List::stream)
+                .sorted(PendingChange.QUEUE_ORDER)
+                .toList();
+    }
+
+    @Override
     public @Nullable PendingChange findPendingChange(ChangeId id) {
         return graph.findChange(id);
     }

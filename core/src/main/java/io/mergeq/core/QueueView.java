@@ -46,6 +46,9 @@ public interface QueueView {
     /** Returns the pending and the held changes of {@code author} in queue order, without reading other pending changes. */
     List<PendingChange> listChangesByAuthor(String author);
 
+    /** Like {@link #listChangesByAuthor}, for the changes that {@linkplain ChangeSpec#affectsTarget affect} {@code target}. */
+    Collection<PendingChange> listChangesByTarget(String target);
+
     /** Returns the pending and the held changes in queue order. */
     default Collection<PendingChange> getPendingAndHeldChanges() {
         List<PendingChange> heldChanges = getMainline().getHeldChanges();

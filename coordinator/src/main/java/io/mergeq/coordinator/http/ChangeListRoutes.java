@@ -13,7 +13,6 @@ import io.mergeq.coordinator.storage.Page;
 import io.mergeq.core.FinalState;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -73,14 +72,20 @@ record ChangeListRoutes(QueueService service) {
             return List.of();
         }
         long firstSequence = Objects.requireNonNullElse(cursor.position(), 0L);
-        Collection<PendingChange> changes =
-                filter.author() == null ? queue.getPendingAndHeldChanges() : queue.listChangesByAuthor(filter.author());
-        return changes.stream()
+        return selectChanges(queue, filter)
                 .filter(change -> change.getSequence() >= firstSequence)
-                .filter(change -> filter.target() == null || change.getSpec().affectsTarget(filter.target()))
                 .limit(limit)
                 .map(ChangeMapper::toSummary)
                 .toList();
+    }
+
+    private static Stream<PendingChange> selectChanges(QueueView queue, ChangeFilter filter) {
+        String target = filter.target();
+        if (filter.author() != null) {
+            return queue.listChangesByAuthor(filter.author()).stream()
+                    .filter(change -> target == null || change.getSpec().affectsTarget(target));
+        }
+        return (target == null ? queue.getPendingAndHeldChanges() : queue.listChangesByTarget(target)).stream();
     }
 
     private ChangePage appendFinalChanges(

@@ -11,6 +11,7 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeFilter;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
@@ -130,6 +131,30 @@ class ReadRoutesTest {
         assertThat(server.client.getEvents(second.nextCursor(), 3, Duration.ofMillis(10)))
                 .isEqualTo(
                         new EventPage(List.of(), server.client.getQueueSummary().eventCursor()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"p,first all last", "q,all other last", "unlisted,all", "*,first all other last"})
+    void listsChangesOfTargetInQueueOrder(String target, String expectedIds) {
+        submitWithTargets("first", "p");
+        submitWithTargets("all", "*");
+        submitWithTargets("other", "q");
+        submitWithTargets("cancelled", "p", "q");
+        submitWithTargets("last", "p", "q");
+        server.service.applyCommand(new Command.CancelChange(new ChangeId("cancelled"), "lister", false));
+
+        assertThat(server.client
+                        .listChanges(new ChangeFilter(null, null, target), null, 100)
+                        .changes())
+                .filteredOn(change -> change.author().equals("lister"))
+                .extracting(ChangeSummary::id)
+                .containsExactly(expectedIds.split(" "));
+    }
+
+    private void submitWithTargets(String id, String... targets) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "lister", "", List.of(targets), 1, null);
+        server.service.applyCommand(
+                new Command.SubmitChange(new Submission(spec, new Payload("", "", List.of()), "lister", "")));
     }
 
     @Test

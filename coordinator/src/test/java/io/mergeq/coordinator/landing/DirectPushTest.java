@@ -169,6 +169,8 @@ class DirectPushTest {
         assertThat(queue.getView()
                         .listChangesByAuthor(queue.getChange("other").getSpec().author()))
                 .containsExactlyElementsOf(queue.getView().getPendingAndHeldChanges());
+        assertThat(queue.getView().listChangesByTarget("x"))
+                .containsExactly(queue.getChange("affected"), queue.getChange("editor"));
 
         queue.runBuilds();
         assertThat(queue.getChange("affected").getHoldReason()).isNull();
