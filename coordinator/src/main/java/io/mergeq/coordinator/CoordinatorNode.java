@@ -91,7 +91,6 @@ public final class CoordinatorNode implements AutoCloseable {
                 transport,
                 new StateThreadAdapter(loop, replica, store, modeCheck));
         addCloseAction(log::close);
-        modeCheck.checkAfterCatchUp(loop, log);
 
         Controller controller = new Controller(
                 settings, loop, log, replica, peerId -> new PeerClient(transport.getPeerChannel(peerId)));

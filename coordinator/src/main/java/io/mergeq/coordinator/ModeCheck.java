@@ -3,16 +3,12 @@ package io.mergeq.coordinator;
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
-import io.mergeq.protocol.loop.EventLoop;
-import io.mergeq.replication.ReplicatedLog;
 
 /**
  * Stops a coordinator whose {@code repository} setting contradicts the queue. A queue lands on git once it has recorded a
  * mainline commit, and simulates builds if it has accepted a change without one. Confined to the state thread.
  */
 final class ModeCheck {
-    private static final long READ_RETRY_DELAY_MS = 100;
-
     private final boolean hasRepository;
     private final QueueStore store;
     private boolean caughtUp;
@@ -20,14 +16,6 @@ final class ModeCheck {
     ModeCheck(boolean hasRepository, QueueStore store) {
         this.hasRepository = hasRepository;
         this.store = store;
-    }
-
-    /** Calls {@link #checkCurrentState} once a read barrier of {@code log} succeeds. */
-    void checkAfterCatchUp(EventLoop loop, ReplicatedLog<?> log) {
-        loop.handleCompletion(
-                log.awaitReadBarrier(),
-                unused -> checkCurrentState(),
-                error -> loop.scheduleTask(READ_RETRY_DELAY_MS, () -> checkAfterCatchUp(loop, log)));
     }
 
     /** Like {@link #checkState}, for a store that has applied every committed entry. */

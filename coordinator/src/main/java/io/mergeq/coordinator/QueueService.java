@@ -53,6 +53,9 @@ public interface QueueService {
     /** Completes normally when the local history has an event after {@code sequence}, or after {@code timeout}. */
     CompletableFuture<Void> awaitEventAfter(long sequence, Duration timeout);
 
+    /** Completes, without a timeout, with the last event sequence at the end of this node's replay. Later events are new. */
+    CompletableFuture<Long> awaitReadySequence();
+
     /** Returns this node's own view of the cluster, without contacting other nodes. */
     ReplicationStatus getNodeStatus();
 }

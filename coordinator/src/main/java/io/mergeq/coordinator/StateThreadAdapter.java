@@ -35,9 +35,14 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
+    public void onReady() {
+        loop.execute(this::finishReplay);
+    }
+
+    @Override
     public void onLeaderStart(long term) {
         loop.execute(() -> {
-            modeCheck.checkCurrentState();
+            finishReplay();
             replica.setLeaderTerm(term);
         });
     }
@@ -65,5 +70,10 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     @Override
     public void onFatalError(Throwable cause) {
         loop.stopWithError(cause);
+    }
+
+    private void finishReplay() {
+        modeCheck.checkCurrentState();
+        replica.finishReplay();
     }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onFatalError}. An exception from any
+ * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onReady} and {@link #onFatalError}. An exception from any
  * method but {@link #captureSnapshot} is fatal.
  *
  * <p>The state machine must start empty in every process: it receives the latest snapshot, if one exists, and then every
@@ -14,6 +14,9 @@ import java.util.List;
 public interface LogStateMachine<C> {
     /** Applies {@code entries} in order. Their effects must be visible to readers when this returns. */
     void applyEntries(List<CommittedEntry<C>> entries);
+
+    /** This node has applied every entry that was committed before it started. Called once, before it reports itself ready. */
+    void onReady();
 
     /** This node leads in {@code term}, and every entry of earlier terms has been applied. */
     void onLeaderStart(long term);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class QueueReplica {
     private final QueueStore store;
     private final QueueClock clock;
     private final PlannerReplica planner;
+    private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
 
@@ -64,6 +66,15 @@ public final class QueueReplica {
         clock.observeTime(store.getView().getTimeMs());
         planner.copyStore();
         listener.observeHistoryGrowth();
+    }
+
+    /** Records that every entry from before this process started is applied. Only the first call has an effect. */
+    public void finishReplay() {
+        readySequence.complete(store.getHistory().getLastEventSequence());
+    }
+
+    CompletableFuture<Long> awaitReadySequence() {
+        return readySequence.copy();
     }
 
     /** Sets the term in which this node leads, once all earlier entries are applied, or null when it stops leading. */

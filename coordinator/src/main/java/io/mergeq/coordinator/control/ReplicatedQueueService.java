@@ -91,6 +91,11 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
+    public CompletableFuture<Long> awaitReadySequence() {
+        return replica.awaitReadySequence();
+    }
+
+    @Override
     public ReplicationStatus getNodeStatus() {
         return log.getStatus();
     }

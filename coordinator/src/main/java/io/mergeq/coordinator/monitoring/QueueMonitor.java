@@ -23,26 +23,20 @@ public final class QueueMonitor implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(QueueMonitor.class);
     private static final long INTERVAL_MS = 1_000;
-    private static final long READINESS_INTERVAL_MS = 10;
     private static final int PAGE_SIZE = 1_000;
 
     /** Loading a snapshot adds millions of events at once. Only this many of the latest are read. */
     private static final int MAX_BACKLOG = 50_000;
 
     private final QueueService service;
-    private final long startedAtMs;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final EventMetrics eventMetrics = new EventMetrics(registry);
     private final StateMetrics stateMetrics;
     private final Thread thread = new Thread(this::monitorQueue, "queue-monitor");
     private long cursor;
 
-    /** The last event sequence when this node was first seen ready. Every later event is new. */
-    private long readySequence;
-
     private QueueMonitor(QueueService service, Clock clock) {
         this.service = service;
-        this.startedAtMs = clock.millis();
         this.stateMetrics = new StateMetrics(registry, service, clock);
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
@@ -70,7 +64,7 @@ public final class QueueMonitor implements AutoCloseable {
 
     private void monitorQueue() {
         try {
-            skipReplayedEvents();
+            cursor = service.awaitReadySequence().get();
             while (true) {
                 try {
                     readNewEvents();
@@ -84,18 +78,9 @@ public final class QueueMonitor implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("awaitReadySequence failed", e);
         }
-    }
-
-    /** Waits until this node is ready, and skips the old events that it applies again before that. */
-    private void skipReplayedEvents() throws InterruptedException {
-        long sequence = service.getHistory().getLastEventSequence();
-        while (!service.getNodeStatus().ready()) {
-            cursor = sequence;
-            Thread.sleep(READINESS_INTERVAL_MS);
-            sequence = service.getHistory().getLastEventSequence();
-        }
-        readySequence = service.getHistory().getLastEventSequence();
     }
 
     private void readNewEvents() throws CursorExpiredException {
@@ -104,11 +89,8 @@ public final class QueueMonitor implements AutoCloseable {
         while (cursor < lastSequence) {
             for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
                 cursor++;
-                // The local wall clock may be wrong, so it decides only between the last two readiness checks.
-                if (cursor > readySequence || logged.timeMs() >= startedAtMs) {
-                    eventMetrics.recordEvent(logged);
-                    EventLogger.logEvent(logged);
-                }
+                eventMetrics.recordEvent(logged);
+                EventLogger.logEvent(logged);
             }
         }
     }

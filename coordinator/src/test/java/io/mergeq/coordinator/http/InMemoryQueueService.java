@@ -34,6 +34,7 @@ final class InMemoryQueueService implements QueueService {
     volatile Runnable historyHook = () -> {};
 
     volatile List<String> awaitedPeerIds = List.of();
+    volatile CompletableFuture<Long> readySequence = CompletableFuture.completedFuture(0L);
 
     /** Counts the reads of requests, and not those that sample metrics. */
     final AtomicInteger readCount = new AtomicInteger();
@@ -88,6 +89,11 @@ final class InMemoryQueueService implements QueueService {
         return getHistory().getLastEventSequence() > sequence
                 ? CompletableFuture.completedFuture(null)
                 : nextEntry.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitReadySequence() {
+        return readySequence;
     }
 
     @Override

@@ -17,7 +17,7 @@ import io.mergeq.core.Submission;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,21 +30,20 @@ class QueueMonitorTest {
     @ParameterizedTest
     @ValueSource(ints = {-1, 1})
     void countsOnlyNewEventsWithWrongWallClock(int clockErrorHours) {
-        AtomicInteger historyReadCount = new AtomicInteger();
-        service.awaitedPeerIds = List.of("peer");
+        service.readySequence = new CompletableFuture<>();
         service.applyCommand(new Command.InitializeQueue(1));
         service.applyCommand(new Command.OpenSession(SESSION, "worker", 1));
         landChange(1);
         landChange(2);
-        service.historyHook = historyReadCount::incrementAndGet;
+        long replayedSequence = service.getHistory().getLastEventSequence();
 
         Clock clock = Clock.offset(Clock.systemUTC(), Duration.ofHours(clockErrorHours));
         try (QueueMonitor monitor = QueueMonitor.start(service, clock)) {
-            await().atMost(TIMEOUT).until(() -> historyReadCount.get() > 1);
-            service.awaitedPeerIds = List.of();
-            awaitMetric(monitor, "mergeq_final_changes_total{state=\"landed\"} 2.0");
+            // This change lands before the monitor's thread learns that the replay has ended.
             landChange(3);
+            service.readySequence.complete(replayedSequence);
 
+            awaitMetric(monitor, "mergeq_final_changes_total{state=\"landed\"} 3.0");
             awaitMetric(monitor, "mergeq_land_latency_seconds_count 1");
         }
     }

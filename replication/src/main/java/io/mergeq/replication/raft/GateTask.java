@@ -9,14 +9,22 @@ final class GateTask implements PeriodicTasks.Action {
     private final PeerPoller poller;
     private final ReadBarrier readBarrier;
     private final StorageRecovery recovery;
+    private final Runnable readinessListener;
     private volatile boolean readSucceeded;
 
-    GateTask(RaftNode node, RestartGate gate, PeerPoller poller, ReadBarrier readBarrier, StorageRecovery recovery) {
+    GateTask(
+            RaftNode node,
+            RestartGate gate,
+            PeerPoller poller,
+            ReadBarrier readBarrier,
+            StorageRecovery recovery,
+            Runnable readinessListener) {
         this.node = node;
         this.gate = gate;
         this.poller = poller;
         this.readBarrier = readBarrier;
         this.recovery = recovery;
+        this.readinessListener = readinessListener;
     }
 
     @Override
@@ -29,6 +37,7 @@ final class GateTask implements PeriodicTasks.Action {
             // lost.
             node.syncLog();
             recovery.completeRecovery();
+            readinessListener.run();
             gate.recordSuccessfulRead();
         } else {
             poller.pollPeers();

@@ -72,7 +72,10 @@ public final class RaftLogFactory {
         }
         tasks.scheduleTask("election tick", electionTimeout.getTickInterval(), electionTimeout::recordTick);
         PeerPoller poller = new PeerPoller(transport, gate, incarnations, recovery);
-        tasks.scheduleTask("restart gate", CHECK_INTERVAL, new GateTask(node, gate, poller, readBarrier, recovery));
+        tasks.scheduleTask(
+                "restart gate",
+                CHECK_INTERVAL,
+                new GateTask(node, gate, poller, readBarrier, recovery, adapter::reportReadiness));
         tasks.scheduleTask(
                 "leadership transfer", CHECK_INTERVAL, new LeadershipTransfer(node, poller, peers, electionTimeout));
         tasks.scheduleTask("replacement", CHECK_INTERVAL, () -> {

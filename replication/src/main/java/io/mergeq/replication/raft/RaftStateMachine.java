@@ -58,6 +58,10 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
         return fatalError.get();
     }
 
+    void reportReadiness() {
+        runCallback(delegate::onReady);
+    }
+
     @Override
     public void onApply(Iterator iterator) {
         while (iterator.hasNext()) {

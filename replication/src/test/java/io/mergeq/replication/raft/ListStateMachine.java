@@ -17,6 +17,7 @@ final class ListStateMachine implements LogStateMachine<String> {
 
     private final List<String> values = new ArrayList<>();
     final List<String> contexts = Collections.synchronizedList(new ArrayList<>());
+    final List<Integer> valueCountsAtReadiness = Collections.synchronizedList(new ArrayList<>());
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
     volatile long leaderTerm;
     volatile Throwable fatalError;
@@ -45,6 +46,11 @@ final class ListStateMachine implements LogStateMachine<String> {
                 contexts.add(entry.context());
             }
         }
+    }
+
+    @Override
+    public void onReady() {
+        valueCountsAtReadiness.add(getValues().size());
     }
 
     @Override

@@ -41,6 +41,21 @@ class RestartTest extends ClusterFixture {
     }
 
     @Test
+    void reportsReadinessOnceAfterTheReplay() throws IOException {
+        startCluster(3);
+        cluster.commitValues(100);
+        cluster.stopAllNodes();
+
+        cluster.startAllNodes();
+
+        for (String nodeId : cluster.nodeIds) {
+            TestNode node = cluster.getNode(nodeId);
+            assertThat(node.state().valueCountsAtReadiness)
+                    .containsExactly(node.readValues().size());
+        }
+    }
+
+    @Test
     void rolledBackNodeWaitsForTheOnlyHolderOfCommittedEntries() throws IOException {
         commitThenRollBackFollower();
         cluster.stopNode(holderId);
