@@ -57,23 +57,6 @@ final class ChangeMapper {
                 0);
     }
 
-    static ChangeSummary toSummary(ChangeOutcome outcome) {
-        ChangeSpec spec = outcome.spec();
-        return new ChangeSummary(
-                spec.id().value(),
-                ChangeState.of(outcome.verdict().state()),
-                null,
-                outcome.sequence(),
-                false,
-                spec.author(),
-                spec.title(),
-                outcome.acceptedAtMs(),
-                outcome.resolvedAtMs(),
-                spec.targets().size(),
-                0,
-                0);
-    }
-
     static ChangeDetail toDetail(PendingChange change) {
         ChangeSpec spec = change.getSpec();
         return new ChangeDetail(

@@ -71,7 +71,9 @@ record ChangeSearchRoutes(QueueService service, RecentOutcomes outcomes, Clock c
         }
         FinalChange exactMatch = query.isEmpty() ? null : service.getHistory().findChange(new ChangeId(query));
         if (exactMatch != null) {
-            candidates.put(query, new Candidate(ChangeMapper.toSummary(exactMatch.outcome()), List.of()));
+            FinalChangeSummary change =
+                    FinalChangeSummary.fromOutcome(exactMatch.outcome(), FinalChangeSummary.UNKNOWN_INDEX);
+            candidates.put(query, new Candidate(ChangeMapper.toSummary(change), List.of()));
         }
         return candidates.values();
     }

@@ -22,17 +22,33 @@ public record FinalChangeSummary(
         long acceptedAtMs,
         long resolvedAtMs,
         int targetCount) {
-    static byte[] encodeSummary(ChangeOutcome outcome, long index) {
+    /** The {@code index} of a change that was found by its id. */
+    public static final long UNKNOWN_INDEX = -1;
+
+    public static FinalChangeSummary fromOutcome(ChangeOutcome outcome, long index) {
         ChangeSpec spec = outcome.spec();
+        return new FinalChangeSummary(
+                index,
+                spec.id(),
+                outcome.verdict().state(),
+                outcome.sequence(),
+                spec.author(),
+                spec.title(),
+                outcome.acceptedAtMs(),
+                outcome.resolvedAtMs(),
+                spec.targets().size());
+    }
+
+    byte[] encodeSummary() {
         return HistoryProto.FinalChangeSummary.newBuilder()
                 .setIndex(index)
-                .setId(spec.id().value())
-                .setSequence(outcome.sequence())
-                .setAuthor(spec.author())
-                .setTitle(spec.title())
-                .setAcceptedAtMs(outcome.acceptedAtMs())
-                .setResolvedAtMs(outcome.resolvedAtMs())
-                .setTargetCount(spec.targets().size())
+                .setId(id.value())
+                .setSequence(sequence)
+                .setAuthor(author)
+                .setTitle(title)
+                .setAcceptedAtMs(acceptedAtMs)
+                .setResolvedAtMs(resolvedAtMs)
+                .setTargetCount(targetCount)
                 .build()
                 .toByteArray();
     }

@@ -30,7 +30,7 @@ final class FinalChangeTable {
         List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
         rows.add(Map.entry(changeKey, FinalChangeCodec.encodeChange(change)));
         rows.add(Map.entry(HistoryKeys.createIdKey(change.outcome().spec().id()), changeKey));
-        byte[] summary = FinalChangeSummary.encodeSummary(change.outcome(), index);
+        byte[] summary = FinalChangeSummary.fromOutcome(change.outcome(), index).encodeSummary();
         createFilterKeys(change.outcome(), index).forEach(key -> rows.add(Map.entry(key, summary)));
         store.putRows(rows);
         changeCount = index + 1;
