@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.protocol.loop.EventLoop;
 import java.util.LinkedHashMap;
@@ -8,10 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** The callers that wait for an event beyond a sequence number. */
+/** The callers that wait for an event beyond a sequence number. The limits on long polls and streams bound their number. */
 final class EventWaiters {
-    private static final int MAX_WAITER_COUNT = 10_000;
-
     private record Waiter(long sequence, CompletableFuture<Void> future) {}
 
     private final EventLoop loop;
@@ -26,10 +23,6 @@ final class EventWaiters {
     void addWaiter(long sequence, long timeoutMs, CompletableFuture<Void> future) {
         if (history.getLastEventSequence() > sequence) {
             future.complete(null);
-        } else if (waiters.size() >= MAX_WAITER_COUNT) {
-            future.completeExceptionally(new ServiceUnavailableException(
-                    ServiceUnavailableException.Reason.OVERLOADED,
-                    MAX_WAITER_COUNT + " requests are already waiting for events"));
         } else {
             Waiter waiter = new Waiter(sequence, future);
             waiters.put(waiter, loop.scheduleTask(timeoutMs, () -> releaseWaiter(waiter)));

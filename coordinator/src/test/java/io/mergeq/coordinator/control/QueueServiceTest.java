@@ -4,6 +4,7 @@ import static io.mergeq.coordinator.control.VirtualCluster.createSubmission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.api.ApiLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.Rejection;
@@ -27,6 +28,18 @@ class QueueServiceTest {
         assertThat(accepted).isCompletedWithValue(Optional.empty());
         assertThat(conflicting.getNow(null).orElseThrow().reason()).isEqualTo(Rejection.Reason.CONFLICTING_CONTENT);
         assertThat(cluster.consensus.getEntryCount()).isEqualTo(entryCount + 1);
+    }
+
+    @Test
+    void everyAdmittedLongPollAndStreamCanWaitForEvents() {
+        long sequence = follower.getHistory().getLastEventSequence();
+        var waits = Stream.generate(() -> follower.awaitEventAfter(sequence, Duration.ofSeconds(5)))
+                .limit(ApiLimits.MAX_LONG_POLLS + ApiLimits.MAX_EVENT_STREAMS + 1)
+                .toArray(CompletableFuture<?>[]::new);
+
+        cluster.submitChange("c1", "t1", 1);
+
+        assertThat(CompletableFuture.allOf(waits)).isCompleted();
     }
 
     @Test
