@@ -129,10 +129,11 @@ final class ChangeMapper {
 
     private static VerdictDetail toVerdictDetail(Verdict verdict) {
         if (verdict instanceof Verdict.Landed landed) {
+            boolean hasBuild = !landed.build().equals(BuildId.UNKNOWN);
             return new VerdictDetail(
-                    "build " + landed.build() + " passed"
+                    (hasBuild ? "build " + landed.build() + " passed" : "found on the mainline")
                             + (landed.commit() == null ? "" : ", commit " + landed.commit()),
-                    landed.build().toString(),
+                    hasBuild ? landed.build().toString() : null,
                     landed.mainlineIndex(),
                     landed.commit(),
                     null,

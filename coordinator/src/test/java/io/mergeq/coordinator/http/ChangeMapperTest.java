@@ -1,0 +1,27 @@
+package io.mergeq.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.VerdictDetail;
+import io.mergeq.core.BuildId;
+import io.mergeq.core.ChangeId;
+import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.Verdict;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ChangeMapperTest {
+    @Test
+    void changeFoundOnTheMainlineNamesNoBuild() {
+        ChangeSpec spec = new ChangeSpec(new ChangeId("restored"), "author", "", List.of("target"), 1, null);
+        ChangeOutcome outcome =
+                new ChangeOutcome(spec, 0, 0, 1, new Verdict.Landed(BuildId.UNKNOWN, 0, "abc"), List.of());
+
+        VerdictDetail verdict = ChangeMapper.toDetail(outcome, Set.of()).verdict();
+
+        assertThat(verdict.build()).isNull();
+        assertThat(verdict.message()).isEqualTo("found on the mainline, commit abc");
+    }
+}
