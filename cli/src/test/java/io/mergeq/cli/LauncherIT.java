@@ -4,11 +4,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LauncherIT {
+    @Test
+    void probesForShenandoahAgainOnlyAfterTheJvmChanges(@TempDir Path javaHome) throws IOException {
+        Path java = Files.createDirectory(javaHome.resolve("bin")).resolve("java");
+        String recorder = "#!/bin/sh\necho \"$*\" >>\"$JAVA_HOME/calls\"\n";
+        Files.writeString(java, recorder);
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        Path release =
+                Files.setLastModifiedTime(Files.createFile(javaHome.resolve("release")), FileTime.fromMillis(1_000));
+
+        assertThat(recordJavaCalls(javaHome)).hasSize(2);
+        assertThat(recordJavaCalls(javaHome)).singleElement().asString().contains("-XX:+UseShenandoahGC");
+
+        Files.writeString(release, "another JDK");
+        Files.writeString(java, recorder + "case $* in *+UseShenandoahGC*) exit 1 ;; esac\n");
+        assertThat(recordJavaCalls(javaHome)).last().asString().contains("-XX:+UseG1GC");
+    }
+
+    private static List<String> recordJavaCalls(Path javaHome) throws IOException {
+        Path calls = Files.writeString(javaHome.resolve("calls"), "");
+        CommandProcess.startMergeq(Map.of("JAVA_HOME", javaHome.toString()), "coordinator")
+                .waitForResult()
+                .assertSuccess();
+        return Files.readAllLines(calls);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"C", "xx_XX.UTF-8"})
     void decodesArgumentsAsUtf8WithoutAUsableLocale(String locale) {
