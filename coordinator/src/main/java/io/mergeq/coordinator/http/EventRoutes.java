@@ -67,6 +67,7 @@ record EventRoutes(QueueService service) {
         }
     }
 
+    /** Measures the response, which repeats the ids that the heap shares and omits the builds of a final change. */
     private static int countListElements(QueueEvent event) {
         if (event instanceof QueueEvent.BuildFunded funded) {
             return funded.build().assumesLanded().size()
