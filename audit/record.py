@@ -7,12 +7,22 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+CONTROL_OPERATIONS = ("budget", "drain", "undrain", "pause", "resume")
+CONTROL_TYPES = ("budget_changed", "worker_drain_changed", "landing_paused", "landing_resumed")
 
 
 @dataclass
 class Record:
     mode: str
+    scenario: str = "crashes"
+    # time and size_s of each step of the wall clock. A record with one cannot be checked.
+    clock_steps: list[Json] = field(default_factory=list)
+    # The traceback of the exception that ended the run early.
+    abort_reason: str = ""
+    # The coordinators' settings that the audit changed, by field name.
+    settings: Json = field(default_factory=dict)
     # One entry per HTTP attempt: operation, subject, body, node, start, end, status (0 without a response), response.
+    # A request that tests a size limit also has size and limit.
     requests: list[Json] = field(default_factory=list)
     # The exit status of `mergeq submit --wait`, by change id.
     exit_statuses: dict[str, int] = field(default_factory=dict)
@@ -20,6 +30,15 @@ class Record:
     faults: list[Json] = field(default_factory=list)
     # start and end of each interval in which a majority was certainly paused or dead.
     quorum_losses: list[Json] = field(default_factory=list)
+    # start, end and isolated_nodes (those that kept running) of each interval in which a minority was unreachable.
+    minority_outages: list[Json] = field(default_factory=list)
+    # node, start and end of each interval that begins with that node's upgrade and ends before the next upgrade.
+    upgrade_stages: list[Json] = field(default_factory=list)
+    # start, end and exit_status of each `mergeq backup`.
+    backups: list[Json] = field(default_factory=list)
+    # The restore of the last backup: stop_time of the old coordinators, the command's report, the old epoch's
+    # deliveries, the remote's commit_count and pins, and the stale_worker that ran until stale_worker_stop_time.
+    restore: Json = field(default_factory=dict)
     # worker, start and end of each interval in which a worker was paused or dead.
     worker_outages: list[Json] = field(default_factory=list)
     # node, file_count and is_repaired (`git fsck` passed again) for each damage to a git mirror.

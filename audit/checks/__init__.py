@@ -3,15 +3,18 @@
 from dataclasses import dataclass, field
 
 from audit.checks import (
+    availability,
     budget,
     controls,
     dispatch,
     executions,
     landing,
+    limits,
     lists,
     quorum,
     reads,
     repository,
+    restore,
     verdicts,
     writes,
 )
@@ -19,7 +22,22 @@ from audit.checks.history import History
 from audit.checks.promises import Promise
 from audit.record import Record
 
-MODULES = [budget, controls, dispatch, executions, landing, lists, quorum, reads, repository, verdicts, writes]
+MODULES = [
+    availability,
+    budget,
+    controls,
+    dispatch,
+    executions,
+    landing,
+    limits,
+    lists,
+    quorum,
+    reads,
+    repository,
+    restore,
+    verdicts,
+    writes,
+]
 
 
 @dataclass

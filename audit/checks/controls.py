@@ -4,7 +4,7 @@ from itertools import zip_longest
 
 from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import Json
+from audit.record import CONTROL_OPERATIONS, CONTROL_TYPES, Json
 
 
 def get_control(event: Json) -> tuple[str, str]:
@@ -17,8 +17,8 @@ def get_control(event: Json) -> tuple[str, str]:
 
 
 def check_control_order(history: History) -> Cases:
-    requests = history.select_requests("budget", "drain", "undrain", "pause", "resume")
-    events = history.select_events("budget_changed", "worker_drain_changed", "landing_paused", "landing_resumed")
+    requests = history.select_requests(*CONTROL_OPERATIONS)
+    events = history.select_events(*CONTROL_TYPES)
     acknowledged = [(request["operation"], request["subject"]) for request in requests if request["status"] == 200]
     for expected, actual in zip_longest(acknowledged, map(get_control, events)):
         yield Promise.CONTROL_ONCE, expected == actual, f"acknowledged {expected}, applied {actual}"

@@ -1,8 +1,11 @@
 """Indexes a record by change and by build."""
 
 import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from itertools import accumulate
 
+from audit.checks.discarded_period import count_restored_events, remove_discarded_period
 from audit.record import Json, Record
 
 FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
@@ -19,7 +22,9 @@ class EventIndex(dict[str, Json]):
 
 class History:
     def __init__(self, record: Record) -> None:
-        self.record = record
+        # After a restore, only full_record has the period that the restore discarded.
+        self.full_record = record
+        self.record = record = remove_discarded_period(record) if record.restore else record
         self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
         self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
         self.accepted = self._index_events("change", "change_accepted")
@@ -33,6 +38,18 @@ class History:
         self._delivery_times: dict[float, list[float]] = defaultdict(list)
         for delivery in (delivery for transport in record.deliveries.values() for delivery in transport):
             self._delivery_times[delivery["cursor"]].append(delivery["time"])
+        self._earliest_commit_times = [event["time_s"] - CLOCK_TOLERANCE_S for event in self.events]
+        self._latest_commit_times = list(accumulate(map(self.get_delivery_time, self.events), max))
+        self.restored_event_count = count_restored_events(record)
+        self.commits_before_restore = self.full_record.mainline[: record.restore.get("commit_count", 0)]
+        # The changes that a restored queue landed because the previous epoch had pushed them.
+        self.reconciled_changes = {
+            commit["change"]
+            for commit in self.commits_before_restore
+            if self.accepted[commit["change"]]["cursor"]
+            <= self.restored_event_count
+            < self.resolved[commit["change"]]["cursor"]
+        }
 
     def _index_events(self, key: str, *types: str) -> EventIndex:
         index = EventIndex()
@@ -49,6 +66,16 @@ class History:
     def get_delivery_time(self, event: Json) -> float:
         """Returns an upper bound of the event's commit time. Its time_s is only a lower bound."""
         return min(self._delivery_times[event["cursor"]], default=math.inf)
+
+    def get_possible_cursors(self, start: float, end: float) -> range:
+        """Returns every length that the log may have had between the two times."""
+        return range(bisect_left(self._latest_commit_times, start), bisect_right(self._earliest_commit_times, end) + 1)
+
+    def overlaps_coordinator_fault(self, interval: Json) -> bool:
+        return any(
+            fault["scope"] == "coordinators" and fault["start"] <= interval["end"] and interval["start"] <= fault["end"]
+            for fault in self.record.faults
+        )
 
     def get_final_state(self, change: str) -> str:
         return self.resolved[change]["type"].removeprefix("change_")

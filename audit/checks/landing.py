@@ -23,7 +23,7 @@ def check_landing_rule(history: History) -> Cases:
         change = event.get("change", "")
         if event["type"] in ("change_accepted", "change_released"):
             queue.append(change)
-        if event["type"] == "change_landed":
+        if event["type"] == "change_landed" and change not in history.reconciled_changes:
             parent = history.accepted[change].get("parent")
             is_unblocked = (
                 change in queue
@@ -48,7 +48,7 @@ def check_worker_trees(history: History) -> Cases:
             ]
             extra = set(run["tree"][:-1]) - set(mainline)
             yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {event}"
-        else:
+        elif change not in history.reconciled_changes:
             yield Promise.WORKER_TREE, False, (event, run)
         mainline.append(change)
 

@@ -1,11 +1,9 @@
 """Requires each filtered list to equal the queue at one instant during its request."""
 
-from bisect import bisect_left, bisect_right
 from functools import cache
-from itertools import accumulate
 from urllib.parse import parse_qsl
 
-from audit.checks.history import CLOCK_TOLERANCE_S, History
+from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
 from audit.record import Json
 
@@ -37,17 +35,14 @@ def is_first_page(response: Json, expected_rows: list[Json], limit: int) -> bool
 
 def check_filtered_lists(history: History) -> Cases:
     select_by_query = cache(lambda query: select_changes(history, dict(parse_qsl(query))))
-    earliest_commit_times = [event["time_s"] - CLOCK_TOLERANCE_S for event in history.events]
-    latest_commit_times = list(accumulate(map(history.get_delivery_time, history.events), max))
     for request in history.select_requests("filtered_list"):
         if request["status"] != 200:
             continue
         filters, changes = dict(parse_qsl(request["subject"])), select_by_query(request["subject"])
-        lower = bisect_left(latest_commit_times, request["start"])
-        upper = bisect_right(earliest_commit_times, request["end"])
-        lists = (list_expected_changes(history, changes, filters, cursor) for cursor in range(lower, upper + 1))
+        cursors = history.get_possible_cursors(request["start"], request["end"])
+        lists = (list_expected_changes(history, changes, filters, cursor) for cursor in cursors)
         is_expected = any(is_first_page(request["response"], rows, int(filters["limit"])) for rows in lists)
-        yield Promise.LIST_FILTERS, is_expected, (f"no cursor from {lower} to {upper} matches", request)
+        yield Promise.LIST_FILTERS, is_expected, (f"no cursor in {cursors} matches", request)
 
 
 CHECKS = [check_filtered_lists]

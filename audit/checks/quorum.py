@@ -4,6 +4,7 @@ from audit.checks.history import CLOCK_TOLERANCE_S, History
 from audit.checks.promises import Cases, Promise
 
 REFLOG_RESOLUTION_S = 1
+DEFINITE_STATUSES = (200, 404, 409)
 
 
 def check_quorum_losses(history: History) -> Cases:
@@ -22,7 +23,7 @@ def check_quorum_losses(history: History) -> Cases:
     for loss in record.quorum_losses:
         for request in record.requests:
             if loss["start"] < request["start"] and request["end"] < loss["end"]:
-                yield Promise.NO_QUORUM_REQUEST, request["status"] not in (200, 404, 409), request
+                yield Promise.NO_QUORUM_REQUEST, request["status"] not in DEFINITE_STATUSES, request
         progress = [
             evidence
             for decided_s, observed_s, evidence in effects
@@ -31,4 +32,12 @@ def check_quorum_losses(history: History) -> Cases:
         yield Promise.NO_QUORUM_PROGRESS, not progress, progress
 
 
-CHECKS = [check_quorum_losses]
+def check_isolated_coordinators(history: History) -> Cases:
+    for outage in history.record.minority_outages:
+        for request in history.record.requests:
+            is_during_outage = outage["start"] < request["start"] and request["end"] < outage["end"]
+            if is_during_outage and request["node"] in outage["isolated_nodes"]:
+                yield Promise.ISOLATED_REQUEST, request["status"] not in DEFINITE_STATUSES, request
+
+
+CHECKS = [check_quorum_losses, check_isolated_coordinators]

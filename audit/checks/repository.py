@@ -42,6 +42,8 @@ def check_commits(history: History) -> Cases:
         yield Promise.OWN_DIFF, is_own_diff, (change, changed_files, branch_commit)
         changed_targets = {path.split("/")[0] for path in changed_files}
         yield Promise.TARGETS, changed_targets <= set(targets) or "*" in targets, (change, changed_targets, targets)
+        if change in history.reconciled_changes:
+            continue
         execution = executions.get(history.landed[change].get("build"), {"files": [], "exit_status": None})
         difference = select_files(execution["files"], targets) ^ select_files(commit["files"], targets)
         evidence = f"{change}: exit status {execution['exit_status']}, differing files {difference}"

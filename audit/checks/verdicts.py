@@ -30,6 +30,8 @@ class GroundTruth:
             return {"build_failed" for defect in defects if "with" not in defect or defect["with"] in landed}
         commit = history.get_branch_commit(change)
         landed_files = {path for other in landed for path in history.get_branch_commit(other)["files"]}
+        if verdict["cursor"] > history.restored_event_count and change not in history.reconciled_changes:
+            landed_files.update(*(tip["files"] for tip in history.commits_before_restore[-1:]))
         if set(commit["files"]) <= landed_files:
             return {"empty_diff"}
         reasons = {"merge_conflict" for path in commit["files"] if path in landed_files}

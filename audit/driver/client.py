@@ -5,6 +5,7 @@ import itertools
 import json
 import time
 from contextlib import closing
+from typing import Any
 
 from audit.record import Json, Record
 
@@ -12,6 +13,18 @@ RETRYABLE_STATUSES = (0, 429, 500, 503)
 RETRY_TIMEOUT_S = 120
 RESPONSE_TIMEOUT_S = 4
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
+
+
+class PaddedBody(dict[str, Any]):
+    """A request body that is sent with leading spaces, as exactly byte_count bytes."""
+
+    def __init__(self, body: Json, byte_count: int) -> None:
+        super().__init__(body)
+        self.byte_count = byte_count
+
+
+def encode_body(body: Json) -> str:
+    return json.dumps(body).rjust(body.byte_count if isinstance(body, PaddedBody) else 0)
 
 
 class Client:
@@ -29,7 +42,7 @@ class Client:
         try:
             with self.open_connection(node) as connection:
                 method = "GET" if body is None else "POST"
-                connection.request(method, path, json.dumps(body) if body else None, self.headers)
+                connection.request(method, path, encode_body(body) if body else None, self.headers)
                 response = connection.getresponse()
                 return response.status, json.loads(response.read())
         except (*TRANSPORT_ERRORS, json.JSONDecodeError) as error:

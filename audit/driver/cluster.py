@@ -6,9 +6,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from audit.record import Record
+from audit.record import Json, Record
 
-COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 WORKERS = ["worker-1", "worker-2", "worker-3"]
 # Shorter than the defaults, so that one run has many lease expiries and snapshots.
 TIMINGS_S = {"lease_duration": 10, "lease_margin": 2, "suspicion_timeout": 3, "snapshot_interval": 10}
@@ -16,27 +15,42 @@ PAST_LEASE_S = TIMINGS_S["lease_duration"] + TIMINGS_S["lease_margin"] + 3
 
 
 class Cluster:
-    def __init__(self, executable: Path, directory: Path, record: Record) -> None:
+    def __init__(self, executable: Path, directory: Path, coordinator_count: int, record: Record) -> None:
         self.directory = directory
-        self._executable = executable
+        self.coordinators = [f"coordinator-{index + 1}" for index in range(coordinator_count)]
+        self.executable = executable
+        # The nodes that do not run self.executable yet. The key "client" stands for every other command.
+        self.previous_executables: dict[str, Path] = {}
         self._record = record
         self._environment = {**os.environ, "MERGEQ_OWNER_PID": str(os.getpid())}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
+    def _get_executable(self, name: str) -> str:
+        return str(self.previous_executables.get(name, self.executable))
+
+    def get_configuration_path(self, name: str) -> Path:
+        return self.directory / name / f"{name.split('-')[0]}.yaml"
+
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = [str(argument) for argument in (self._executable, *arguments)]
+        command = [self._get_executable("client"), *map(str, arguments)]
         return subprocess.run(command, env=self._environment, capture_output=True, text=True, timeout=600)
 
-    def create_configuration(self, flags: list[object]) -> None:
-        for arguments in (["up", "--workers", len(WORKERS), *flags], ["add-user", "guest"], ["down"]):
-            result = self.run_command("cluster", *arguments, "--data-dir", self.directory)
-            if result.returncode:
-                raise RuntimeError(f"mergeq cluster {arguments[0]} exited with {result.returncode}: {result.stderr}")
-        for name in COORDINATORS:
-            path = self.directory / name / "coordinator.yaml"
+    def run_checked_command(self, *arguments: object) -> str:
+        """Requires success, and returns the standard output."""
+        result = self.run_command(*arguments)
+        if result.returncode:
+            raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def create_configuration(self, flags: list[object], settings: Json) -> None:
+        node_counts = ["--coordinators", len(self.coordinators), "--workers", len(WORKERS)]
+        for arguments in (["up", *node_counts, *flags], ["add-user", "guest"], ["down"]):
+            self.run_checked_command("cluster", *arguments, "--data-dir", self.directory)
+        for path in map(self.get_configuration_path, self.coordinators):
             text = path.read_text()
-            for key, seconds in TIMINGS_S.items():
-                text, match_count = re.subn(rf"{key}: \S+", f"{key}: {seconds}s", text)
+            for key, value in settings.items():
+                unit = "s" if key in TIMINGS_S else ""
+                text, match_count = re.subn(rf"{key}: \S+", f"{key}: {value}{unit}", text)
                 if match_count != 1:
                     raise RuntimeError(f"{path} has {match_count} fields named {key}, expected 1")
             path.write_text(text)
@@ -49,9 +63,9 @@ class Cluster:
 
     def start_nodes(self, *names: str) -> None:
         for name in names:
-            role = name.split("-")[0]
+            path = self.get_configuration_path(name)
             with (self.directory / name / "console.log").open("ab") as log:
-                command = [str(self._executable), role, "--config", str(self.directory / name / f"{role}.yaml")]
+                command = [self._get_executable(name), path.stem, "--config", str(path)]
                 # In the audit's process group, a paused node would get SIGHUP when the invoking shell exits.
                 self._processes[name] = subprocess.Popen(
                     command, env=self._environment, stdout=log, stderr=log, start_new_session=True

@@ -42,13 +42,17 @@ def read_state(context: Context, random: Random) -> None:
                 return
 
 
+def apply_control(client: Client, operation: str, resource: str, body: Json, subject: str = "") -> None:
+    path = f"/v1/{resource}/{operation}?control_version={client.read_queue()['control_version']}"
+    client.send_with_retries(operation, path, body, subject)
+
+
 def operate_controls(context: Context, random: Random) -> None:
     """Sends controls one at a time, each of which changes a setting."""
     client = context.client
 
     def send_control(operation: str, resource: str, body: Json, subject: str = "") -> None:
-        path = f"/v1/{resource}/{operation}?control_version={client.read_queue()['control_version']}"
-        client.send_with_retries(operation, path, body, subject)
+        apply_control(client, operation, resource, body, subject)
         context.load_ended.wait(random.uniform(1, 3))
 
     budget = client.read_queue()["budget"]

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from audit.driver.client import Client
 from audit.driver.cluster import Cluster
+from audit.driver.network import Network
 from audit.driver.remote import Remote
 from audit.record import Record
 
@@ -19,3 +20,4 @@ class Context:
     record: Record
     load_ended: threading.Event
     run_ended: threading.Event
+    network: Network

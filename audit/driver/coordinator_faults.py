@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import wraps
 from random import Random
 
-from audit.driver.cluster import COORDINATORS, PAST_LEASE_S
+from audit.driver.cluster import PAST_LEASE_S
 from audit.driver.context import Context
 from audit.driver.polling import wait_until
 
@@ -19,7 +19,7 @@ def wait_for_coordinators(context: Context) -> list[str]:
     statuses = {}
 
     def is_ready() -> bool:
-        for node, name in enumerate(COORDINATORS):
+        for node, name in enumerate(context.cluster.coordinators):
             statuses[name] = context.client.send_unrecorded(node, "/healthz")[1]
         return all(status.get("ready") for status in statuses.values()) and any(
             status["leader"] for status in statuses.values()
@@ -27,7 +27,7 @@ def wait_for_coordinators(context: Context) -> list[str]:
 
     if not wait_until(is_ready, READY_TIMEOUT_S):
         raise TimeoutError(f"the coordinators are not ready after {READY_TIMEOUT_S} s: {statuses}")
-    return sorted(COORDINATORS, key=lambda name: not statuses[name]["leader"])
+    return sorted(statuses, key=lambda name: not statuses[name]["leader"])
 
 
 def add_recovery(inject: Callable[[Context, list[str]], None]) -> Callable[[Context, Random], None]:
@@ -44,8 +44,10 @@ def sleep_during_outage(context: Context, names: list[str], duration_s: float) -
     time.sleep(0.1)  # Signal delivery is asynchronous.
     start = time.time()
     time.sleep(duration_s)
-    if len(names) > len(COORDINATORS) // 2:
+    if len(names) > len(context.cluster.coordinators) // 2:
         context.record.quorum_losses.append({"start": start, "end": time.time()})
+    else:
+        context.record.minority_outages.append({"start": start, "end": time.time(), "isolated_nodes": []})
 
 
 def pause_nodes(context: Context, names: list[str], duration_s: float) -> None:
@@ -85,39 +87,50 @@ def pause_leader_past_lease(context: Context, names: list[str]) -> None:
 
 
 def pause_followers_past_lease(context: Context, names: list[str]) -> None:
-    pause_nodes(context, names[1:], PAST_LEASE_S)
+    pause_nodes(context, names[len(names) // 2 :], PAST_LEASE_S)
 
 
 def kill_majority(context: Context, names: list[str]) -> None:
-    kill_nodes(context, names[:2], 4)
+    kill_nodes(context, names[: len(names) // 2 + 1], 4)
+
+
+def kill_minority_past_lease(context: Context, names: list[str]) -> None:
+    kill_nodes(context, names[: len(names) // 2], PAST_LEASE_S)
 
 
 def kill_all_coordinators(context: Context, names: list[str]) -> None:
     kill_nodes(context, names, 0.5)
 
 
-def erase_leader_disk(context: Context, names: list[str]) -> None:
-    context.cluster.stop_nodes(names[0])
-    (context.cluster.directory / names[0] / "data").rename(context.directory / f"erased-{time.time_ns()}")
-    context.cluster.start_nodes(names[0])
+def erase_disks(context: Context, names: list[str]) -> None:
+    for name in names:
+        (context.cluster.directory / name / "data").rename(context.directory / f"erased-{time.time_ns()}")
 
 
-def roll_back_disk(context: Context, names: list[str]) -> None:
-    """Two nodes commit without the third. One of them loses those entries, and restarts with only the third."""
-    leader, rolled_back, lagging = names
-    data_directory = context.cluster.directory / rolled_back / "data"
-    copy_directory = context.directory / "older-data"
-    context.cluster.stop_nodes(rolled_back)
-    time.sleep(1)  # The node's git subprocesses outlive it.
-    shutil.copytree(data_directory, copy_directory, symlinks=True)
-    context.cluster.start_nodes(rolled_back)
+def erase_minority_disks(context: Context, names: list[str]) -> None:
+    minority = names[: len(names) // 2]
+    context.cluster.stop_nodes(*minority)
+    erase_disks(context, minority)
+    context.cluster.start_nodes(*minority)
+
+
+def roll_back_minority_disks(context: Context, names: list[str]) -> None:
+    """A bare majority commits. Its followers lose those entries, and restart with only the lagging nodes."""
+    leader, rolled_back, lagging = names[0], names[1::2], names[2::2]
+    directories = [context.cluster.directory / name for name in rolled_back]
+    context.cluster.stop_nodes(*rolled_back)
+    time.sleep(1)  # The nodes' git subprocesses outlive them.
+    for directory in directories:
+        shutil.copytree(directory / "data", directory / "older-data", symlinks=True)
+    context.cluster.start_nodes(*rolled_back)
     wait_for_coordinators(context)
-    context.cluster.stop_nodes(lagging)
+    context.cluster.stop_nodes(*lagging)
     time.sleep(3)
-    context.cluster.stop_nodes(leader, rolled_back)
-    data_directory.rename(context.directory / f"erased-{time.time_ns()}")
-    copy_directory.rename(data_directory)
-    context.cluster.start_nodes(rolled_back, lagging)
+    context.cluster.stop_nodes(leader, *rolled_back)
+    erase_disks(context, rolled_back)
+    for directory in directories:
+        (directory / "older-data").rename(directory / "data")
+    context.cluster.start_nodes(*rolled_back, *lagging)
     time.sleep(7)
     context.cluster.start_nodes(leader)
 
@@ -142,8 +155,10 @@ COORDINATOR_FAULTS = [
         pause_followers_past_lease,
         kill_majority,
         kill_all_coordinators,
-        erase_leader_disk,
-        roll_back_disk,
+        erase_minority_disks,
+        roll_back_minority_disks,
     )
 ]
+LEADER_FAULTS = [add_recovery(fault) for fault in (kill_leader, pause_leader, erase_minority_disks)]
+MINORITY_FAULTS = [add_recovery(kill_minority_past_lease)]
 PUSH_FAULTS = [add_recovery(kill_leader_during_push), add_recovery(pause_leader_during_push)]

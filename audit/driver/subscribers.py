@@ -2,6 +2,9 @@
 
 import json
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from random import Random
 
 from audit.driver.client import TRANSPORT_ERRORS
@@ -40,3 +43,18 @@ def stream_events(context: Context, random: Random) -> None:
                         deliveries.append({"cursor": int(fields[b"id"]), "event": event, "time": time.time()})
         except TRANSPORT_ERRORS:
             continue
+
+
+@contextmanager
+def follow_events(context: Context, random: Random) -> Iterator[None]:
+    node_count = len(context.client.addresses)
+    context.run_ended.clear()
+    with ThreadPoolExecutor(node_count + 1) as executor:
+        futures = [executor.submit(poll_events, node, context) for node in range(node_count)]
+        futures.append(executor.submit(stream_events, context, random))
+        try:
+            yield
+        finally:
+            context.run_ended.set()
+    for future in futures:
+        future.result()

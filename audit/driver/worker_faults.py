@@ -17,12 +17,20 @@ def record_outage(context: Context, name: str) -> Iterator[None]:
     context.record.worker_outages.append({"worker": name, "start": start, "end": time.time()})
 
 
-def interrupt_worker(context: Context, random: Random, signal_number: int, duration_s: float) -> None:
-    name = random.choice(WORKERS)
-    stall_file = context.directory / f"stall-{name}"  # Keeps the worker's real builds running; see build.sh.
+@contextmanager
+def stall_builds(context: Context, name: str) -> Iterator[None]:
+    """Keeps the worker's real builds running; see build.sh."""
+    stall_file = context.directory / f"stall-{name}"
     stall_file.touch()
     time.sleep(1.5)
-    with record_outage(context, name):
+    yield
+    time.sleep(2)
+    stall_file.unlink(missing_ok=True)
+
+
+def interrupt_worker(context: Context, random: Random, signal_number: int, duration_s: float) -> None:
+    name = random.choice(WORKERS)
+    with stall_builds(context, name), record_outage(context, name):
         if signal_number == signal.SIGSTOP:
             context.cluster.signal_nodes(signal.SIGSTOP, name)
             time.sleep(duration_s)
@@ -31,8 +39,6 @@ def interrupt_worker(context: Context, random: Random, signal_number: int, durat
             context.cluster.stop_nodes(name, signal_number=signal_number)
             time.sleep(duration_s)
             context.cluster.start_nodes(name)
-    time.sleep(2)
-    stall_file.unlink()
 
 
 def kill_worker(context: Context, random: Random) -> None:

@@ -1,4 +1,4 @@
-"""A small correct record in git mode, with at least one case of every promise.
+"""Small correct records in git mode, which together have at least one case of every promise.
 
 Change a lands. Change b has a defect and fails. Change c is superseded by d, which is held and then cancelled.
 """
@@ -25,7 +25,7 @@ def create_event(time_s: float, event_type: str, **fields: object) -> Json:
 
 def create_request(start: float, operation: str, subject: str, status: int, **response: object) -> Json:
     request = {"operation": operation, "subject": subject, "body": {}, "status": status, "response": response}
-    return {**request, "start": start, "end": start + 0.5}
+    return {**request, "node": 0, "start": start, "end": start + 0.5}
 
 
 def create_change_events() -> list[Json]:
@@ -52,9 +52,11 @@ def create_requests() -> list[Json]:
     batch = {"changes": [{"id": name, "targets": ["t"]} for name in "bc"]}
     return [
         create_request(0, "budget", "4", 200),
-        create_request(1, "submit", "a", 200, id="a"),
+        {**create_request(1, "submit", "a", 200, id="a"), "size": 1000, "limit": 1000},
         {**create_request(2, "submit_batch", "", 200, results=[{"id": "b"}, {"id": "c"}]), "body": batch},
         create_request(5, "read_queue", "", 200, event_cursor=4, **counts),
+        {**create_request(6, "submit", "large", 400, message="the limit is 1,000"), "size": 1001, "limit": 1000},
+        create_request(7, "submit", "refused", 429, code="queue_full", retry_after_ms=100),
         create_request(14, "pause", "", 200),
         create_request(15, "resume", "", 200),
         create_request(16, "drain", "w", 200),
@@ -63,7 +65,7 @@ def create_requests() -> list[Json]:
         create_request(44, "forbidden", "", 403),
         create_request(45, "read_log", "b1", 200, text="audit build b1."),
         create_request(46, "filtered_list", "state=failed&limit=5", 200, changes=[{"id": "b", "state": "failed"}]),
-        create_request(51, "list", "", 503, retry_after_ms=100),
+        {**create_request(51, "list", "", 503, retry_after_ms=100), "node": 1},
     ]
 
 
@@ -93,6 +95,16 @@ def add_builds(record: Record, events: list[Json]) -> None:
         record.changes[head]["builds"].append({"id": build, "state": "finished", "result": result})
 
 
+def set_events(record: Record, events: list[Json]) -> None:
+    events.sort(key=lambda event: event["time_s"])
+    record.event_logs = [events, deepcopy(events)]
+    deliveries = [
+        {"cursor": cursor, "event": deepcopy(event), "time": event["time_s"] + 0.01}
+        for cursor, event in enumerate(events, 1)
+    ]
+    record.deliveries = {"stream": deliveries}
+
+
 def create_record() -> Record:
     record = Record("git", requests=create_requests(), activity={"w": []}, quorum_losses=[{"start": 50, "end": 60}])
     for change, state in STATES.items():
@@ -107,12 +119,44 @@ def create_record() -> Record:
     ]
     record.pushes = [{"commit": "m0", "time": 0}, {"commit": "m1", "time": 21}]
     record.mirror_repairs = [{"node": "w", "file_count": 1, "is_repaired": True}]
+    record.settings = {"lease_duration": 10, "lease_margin": 2, "max_pending_changes": 3}
+    record.minority_outages = [{"start": 41.5, "end": 60, "isolated_nodes": [1]}]
+    record.upgrade_stages = [{"node": "w", "start": 0, "end": 30}]
     events = create_change_events()
     add_builds(record, events)
-    events.sort(key=lambda event: event["time_s"])
-    record.event_logs = [events, deepcopy(events)]
-    record.deliveries["stream"] = [
-        {"cursor": cursor, "event": deepcopy(event), "time": event["time_s"] + 0.01}
-        for cursor, event in enumerate(events, 1)
+    set_events(record, events)
+    return record
+
+
+def create_restored_record() -> Record:
+    """Restores a backup from 17 s, when a, b and c were pending. Change a is on the mainline by then."""
+    record = create_record()
+    record.backups = [{"start": 17, "end": 18, "exit_status": 0}]
+    record.restore = {
+        "stop_time": 70,
+        "report": {"lost_since_ms": 17_500, "pending_changes": ["a", "b", "c"]},
+        "deliveries": record.deliveries,
+        "commit_count": 2,
+        "pins": ["pin-d"],
+        "stale_worker": "w",
+        "stale_worker_stop_time": 85,
+    }
+    del record.changes["d"]
+    for change in record.changes.values():
+        for build in change["builds"]:
+            build["result"] = "cancelled"
+    record.changes["b"]["state"] = "cancelled"
+    record.requests += [create_request(90, "cancel", name, 200, id=name, state="cancelled") for name in "bc"]
+    record.minority_outages, record.upgrade_stages = [], []
+    funding: Json = {"head": "b", "kind": "probe", "assumes_landed": [], "assumes_not_landed": [], "worker": "v"}
+    events = [
+        *(event for event in record.event_logs[0] if event["time_s"] < 17),
+        *(create_event(71, "build_finished", build=build, result="cancelled") for build, *_ in BUILDS),
+        create_event(72, "session_opened", session="new", worker="v"),
+        create_event(73, "change_landed", change="a", mainline_index=0),
+        create_event(83, "build_funded", build="b100", **funding),
+        create_event(84, "build_finished", build="b100", result="lost"),
+        *(create_event(90, "change_cancelled", change=name) for name in "bc"),
     ]
+    set_events(record, events)
     return record

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from audit.checks import check_record
 from audit.checks.promises import Promise
 from audit.record import Json, Record
-from audit.tests.example_record import create_event, create_record, create_request
+from audit.tests.example_record import create_event, create_record, create_request, create_restored_record
 
 Mutation = Callable[[Record], object]
 
@@ -25,6 +25,10 @@ def edit_request(operation: str, /, **fields: object) -> Mutation:
 
 def edit_response(operation: str, **fields: object) -> Mutation:
     return lambda record: find_entry(record.requests, operation=operation)["response"].update(fields)
+
+
+def edit_submission(change: str, **fields: object) -> Mutation:
+    return lambda record: find_entry(record.requests, operation="submit", subject=change).update(fields)
 
 
 def edit_activity(line_type: str, **fields: object) -> Mutation:
@@ -51,6 +55,10 @@ def fund_build(time_s: float, head: str) -> Mutation:
 
 def repeat_execution(record: Record) -> None:
     record.executions.append(record.executions[0])
+
+
+def fill_queue_before_batch(record: Record) -> None:
+    record.settings["max_pending_changes"] = 1
 
 
 def add_quorum_loss(start: float, end: float) -> Mutation:
@@ -136,20 +144,76 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.BUILD_LOG: [edit_response("read_log", text="audit build b2.")],
     Promise.MIRROR_REPAIR: [lambda record: record.mirror_repairs[0].update(is_repaired=False)],
     Promise.LIVENESS: [lambda record: record.liveness_errors.append("worker-1 exited by itself with status 3")],
+    Promise.ISOLATED_REQUEST: [edit_request("read_change", node=1)],
+    Promise.MINORITY_OUTAGE: [lambda record: record.minority_outages[0].update(start=43)],
+    Promise.UPGRADE: [lambda record: record.upgrade_stages[0].update(end=21), edit_event(22, time_s=-1)],
+    Promise.SIZE_LIMIT: [
+        edit_submission("a", size=1001),
+        edit_submission("large", size=1000),
+        edit_submission("large", subject="b"),
+        edit_submission("large", response={"message": "too large"}),
+    ],
+    Promise.PENDING_LIMIT: [
+        lambda record: record.settings.update(max_pending_changes=4),
+        fill_queue_before_batch,
+    ],
+    Promise.FULL_QUEUE: [edit_submission("refused", subject="a"), edit_submission("refused", subject="d")],
+}
+RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.BACKUP: [
+        lambda record: record.backups[0].update(start=25),
+        lambda record: record.backups.append({"start": 30, "end": 31, "exit_status": 3}),
+    ],
+    Promise.RESTORE_REPORT: [
+        lambda record: record.restore["report"]["pending_changes"].pop(),
+        lambda record: record.restore["report"].update(lost_since_ms=25_000),
+    ],
+    Promise.EPOCH: [
+        edit_event(72, worker="w"),
+        edit_event(83, build="b1"),
+        edit_execution(end=84),
+        lambda record: record.settings.update(lease_margin=5),
+    ],
+    Promise.RESTORED_LANDING: [
+        edit_event(73, type="change_cancelled"),
+        edit_execution(exit_status=1),
+        edit_execution(files=[]),
+        lambda record: record.mainline.append(record.mainline[1]),
+    ],
+    # The other promises still apply before the backup and after the restore.
+    Promise.DURABLE: [
+        edit_response("submit", id="lost"),
+        lambda record: record.requests.append(create_request(80, "submit", "lost", 200, id="lost")),
+    ],
+    Promise.CONTROL_ONCE: [edit_event(16, type="unknown")],
+    Promise.SAME_EVENTS: [lambda record: record.restore["deliveries"]["stream"][1]["event"].update(change="other")],
+    Promise.PASSING_BUILD: [edit_event(90, type="change_landed", mainline_index=1)],
 }
 
 
 class CheckRecordTest(unittest.TestCase):
-    def test_correct_record_exercises_and_satisfies_every_promise(self) -> None:
-        for promise, result in check_record(create_record()).items():
+    def test_correct_records_exercise_and_satisfy_every_promise(self) -> None:
+        results = [check_record(create_record()), check_record(create_restored_record())]
+        for promise in Promise:
             with self.subTest(promise.name):
-                self.assertGreater(result.case_count, 0)
-                self.assertEqual(result.violations, [])
+                self.assertGreater(sum(result[promise].case_count for result in results), 0)
+                self.assertEqual([result[promise].violations for result in results], [[], []])
+
+    def test_every_promise_has_a_mutation(self) -> None:
+        self.assertEqual({*MUTATIONS, *RESTORED_RECORD_MUTATIONS}, set(Promise))
 
     def test_mutated_record_violates_its_promise(self) -> None:
-        for promise in Promise:
-            for index, mutate_record in enumerate(MUTATIONS[promise]):
+        self.assert_mutations_are_rejected(create_record, MUTATIONS)
+
+    def test_mutated_restored_record_violates_its_promise(self) -> None:
+        self.assert_mutations_are_rejected(create_restored_record, RESTORED_RECORD_MUTATIONS)
+
+    def assert_mutations_are_rejected(
+        self, create_correct_record: Callable[[], Record], mutations: dict[Promise, list[Mutation]]
+    ) -> None:
+        for promise, promise_mutations in mutations.items():
+            for index, mutate_record in enumerate(promise_mutations):
                 with self.subTest(promise.name, mutation_index=index):
-                    record = create_record()
+                    record = create_correct_record()
                     mutate_record(record)
                     self.assertTrue(check_record(record)[promise].violations)

@@ -1,0 +1,84 @@
+"""Backups under load, and the restore of docs/recovery.md after every coordinator has lost its disk."""
+
+import json
+import shutil
+import signal
+import time
+from random import Random
+
+from audit.driver.cluster import PAST_LEASE_S, WORKERS
+from audit.driver.common_load import apply_control
+from audit.driver.context import Context
+from audit.driver.coordinator_faults import erase_disks, wait_for_coordinators
+from audit.driver.tasks import record_fault
+
+STALE_WORKER, *RESTARTED_WORKERS = WORKERS
+# Submissions from this long before the backup are repeated too, although the backup has them.
+RESUBMISSION_OVERLAP_S = 5
+IGNORE_NODE_STATE = shutil.ignore_patterns("data", "*.log*")
+
+
+def create_backups(context: Context, random: Random) -> None:
+    """Writes every backup to one file, which a failed attempt must leave intact."""
+    while not context.load_ended.wait(random.uniform(1, 4)):
+        start = time.time()
+        result = context.cluster.run_command(
+            "backup", context.directory / "backup.zip", "--config", context.cluster.directory / "client.yaml"
+        )
+        context.record.backups.append({"start": start, "end": time.time(), "exit_status": result.returncode})
+
+
+def restore_backup(context: Context) -> None:
+    """Follows the steps for several machines, and leaves STALE_WORKER running in the old epoch."""
+    cluster, record = context.cluster, context.record
+    with record_fault(context, "restore_backup", "coordinators"):
+        cluster.stop_nodes(*cluster.coordinators, *RESTARTED_WORKERS)
+        record.restore.update(stop_time=time.time(), deliveries=record.deliveries, stale_worker=STALE_WORKER)
+        record.deliveries = {}
+        erase_disks(context, cluster.coordinators)
+        directory = shutil.copytree(cluster.directory, context.directory / "restored", ignore=IGNORE_NODE_STATE)
+        report = cluster.run_checked_command(
+            "restore", context.directory / "backup.zip", "--data-dir", directory, "--json"
+        )
+        record.restore["report"] = json.loads(report)
+        shutil.copytree(directory, cluster.directory, dirs_exist_ok=True)
+        if record.mode == "git":
+            record.restore["commit_count"] = int(context.remote.run_git("rev-list", "--count", "HEAD"))
+            record.restore["pins"] = context.remote.list_pins()
+        cluster.start_nodes(*cluster.coordinators, *RESTARTED_WORKERS)
+        wait_for_coordinators(context)
+
+
+def reset_controls(context: Context, budget: int) -> None:
+    """Reverts the controls that were in effect during the backup."""
+    client = context.client
+    queue = client.read_queue()
+    if queue["budget"] != budget:
+        apply_control(client, "budget", "queue", {"budget": budget}, str(budget))
+    if "landing_pause" in queue:
+        apply_control(client, "resume", "queue", {})
+    for worker in client.send_with_retries("read_cluster", "/v1/cluster")["response"]["drained_workers"]:
+        apply_control(client, "undrain", f"workers/{worker}", {}, worker)
+
+
+def stall_stale_worker(context: Context, random: Random) -> None:
+    """Keeps real builds of the old epoch running during the restore; see build.sh."""
+    context.load_ended.wait(PAST_LEASE_S)
+    (context.directory / f"stall-{STALE_WORKER}").touch()
+
+
+def restart_stale_worker(context: Context, random: Random) -> None:
+    time.sleep(PAST_LEASE_S)
+    context.cluster.stop_nodes(STALE_WORKER, signal_number=signal.SIGTERM)
+    context.record.restore["stale_worker_stop_time"] = time.time()
+    (context.directory / f"stall-{STALE_WORKER}").unlink()
+    context.cluster.start_nodes(STALE_WORKER)
+
+
+def resubmit_changes(context: Context, random: Random) -> None:
+    record = context.record
+    path = "/v1/branch-submissions" if record.mode == "git" else "/v1/changes"
+    start = record.restore["report"]["lost_since_ms"] / 1000 - RESUBMISSION_OVERLAP_S
+    for request in [request for request in record.requests if start < request["end"] < record.restore["stop_time"]]:
+        if (request["operation"], request["status"]) == ("submit", 200):
+            context.client.send_with_retries("submit", path, request["body"], request["subject"])

@@ -1,0 +1,129 @@
+"""One run: starts a cluster, runs a scenario's clients and faults, and writes the record."""
+
+import shlex
+import threading
+import traceback
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from audit.driver.client import Client
+from audit.driver.clock import StepDetector, monitor_clock
+from audit.driver.cluster import TIMINGS_S, WORKERS, Cluster
+from audit.driver.collection import collect_final_state
+from audit.driver.context import Context
+from audit.driver.coordinator_faults import wait_for_coordinators
+from audit.driver.network import Network, create_routes
+from audit.driver.remote import Remote
+from audit.driver.restore import (
+    reset_controls,
+    restart_stale_worker,
+    restore_backup,
+    resubmit_changes,
+    stall_stale_worker,
+)
+from audit.driver.scenarios import COMMON_CLIENTS, Scenario, create_scenarios
+from audit.driver.subscribers import follow_events
+from audit.driver.tasks import Task, inject_faults, run_tasks
+from audit.record import Record, write_record
+
+BUDGETS = {"simulated": 40, "git": 8}
+# Long enough that the leader deletes the pins of changes that are pending in the backup.
+DISCARDED_LOAD_S = 20
+RESTORED_LOAD_S = 40
+
+
+@dataclass(frozen=True)
+class Options:
+    scenario: str
+    mode: str
+    seed: int
+    load_seconds: int | None
+    executable: Path
+    # The version that the cluster starts with, if it is to be upgraded.
+    previous_executable: Path | None
+    directory: Path
+    base_port: int | None
+
+
+def prepare_repository(remote: Remote, directory: Path) -> list[object]:
+    """Returns the flags of `mergeq cluster up` that select the repository."""
+    remote.create_repository()
+    (directory / "executions").mkdir()
+    command = shlex.join(["bash", str(Path(__file__).with_name("build.sh")), str(directory)])
+    return ["--repository", remote.url, "--build-command", command]
+
+
+def create_context(options: Options, scenario: Scenario, record: Record) -> Context:
+    directory = options.directory
+    remote = Remote(directory)
+    cluster = Cluster(options.executable, directory / "cluster", scenario.coordinator_count, record)
+    names = [*cluster.coordinators, *WORKERS]
+    if options.previous_executable:
+        cluster.previous_executables = dict.fromkeys([*names, "client"], options.previous_executable)
+    flags = ["--budget", BUDGETS[options.mode], *(["--base-port", options.base_port] if options.base_port else [])]
+    flags += prepare_repository(remote, directory) if options.mode == "git" else []
+    cluster.create_configuration(flags, record.settings)
+    client = Client(cluster.read_addresses(), cluster.read_token("client.yaml"), record)
+    return Context(directory, cluster, client, remote, record, threading.Event(), threading.Event(), Network(names))
+
+
+def run_load(context: Context, options: Options, scenario: Scenario) -> None:
+    def is_complete() -> bool:
+        expected_names = {fault.__name__ for faults in scenario.faults_by_scope.values() for fault in faults}
+        has_every_fault = expected_names <= {fault["name"] for fault in context.record.faults}
+        return (has_every_fault or bool(options.load_seconds)) and not context.cluster.previous_executables
+
+    injectors = [partial(inject_faults, scope, faults) for scope, faults in scenario.faults_by_scope.items()]
+    tasks: list[Task] = [*COMMON_CLIENTS, *injectors, *scenario.clients, *scenario.extra_tasks]
+    run_tasks(context, tasks, str(options.seed), options.load_seconds or scenario.min_load_s, is_complete)
+
+
+def run_single_epoch(context: Context, options: Options, scenario: Scenario) -> None:
+    with follow_events(context, Random(options.seed)):
+        run_load(context, options, scenario)
+        collect_final_state(context)
+
+
+def run_with_restore(context: Context, options: Options, scenario: Scenario) -> None:
+    clients = [*COMMON_CLIENTS, *scenario.clients]
+    with follow_events(context, Random(options.seed)):
+        run_load(context, options, scenario)
+        run_tasks(context, [*clients, stall_stale_worker], f"{options.seed}:discarded", DISCARDED_LOAD_S)
+    restore_backup(context)
+    with follow_events(context, Random(options.seed)):
+        reset_controls(context, BUDGETS[options.mode])
+        tasks = [*clients, restart_stale_worker, resubmit_changes]
+        run_tasks(context, tasks, f"{options.seed}:restored", RESTORED_LOAD_S)
+        collect_final_state(context)
+
+
+def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
+    context = create_context(options, scenario, record)
+    cluster = context.cluster
+    with ExitStack() as stack:
+        if scenario.has_proxies:
+            first_port = options.base_port and options.base_port + 2 * scenario.coordinator_count
+            stack.enter_context(context.network.run_proxies(create_routes(cluster, first_port)))
+        stack.callback(cluster.stop_all_nodes)
+        cluster.start_nodes(*cluster.coordinators, *WORKERS)
+        wait_for_coordinators(context)
+        run_epochs = run_with_restore if options.scenario == "restore" else run_single_epoch
+        run_epochs(context, options, scenario)
+
+
+def run_scenario(options: Options) -> Path:
+    """Returns the path of the record."""
+    options.directory.mkdir()
+    scenario = create_scenarios(options.mode)[options.scenario]
+    record = Record(options.mode, options.scenario, settings={**TIMINGS_S, **scenario.settings})
+    record_path = options.directory / "record.json.gz"
+    try:
+        with monitor_clock(StepDetector(record.clock_steps)):
+            run_cluster(options, scenario, record)
+    except Exception:
+        record.abort_reason = traceback.format_exc()
+    write_record(record, record_path)
+    return record_path

@@ -1,0 +1,50 @@
+"""The rolling upgrade of docs/deployment.md, with faults while the versions are mixed."""
+
+import signal
+import subprocess
+import time
+from pathlib import Path
+from random import Random
+
+from audit.driver.cluster import WORKERS
+from audit.driver.context import Context
+from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, wait_for_coordinators
+from audit.driver.tasks import inject_each_fault, record_fault
+from audit.driver.worker_faults import record_outage
+
+RELEASED_COMMIT = "de8b791"
+STAGE_S = 15
+
+
+def build_release(checkout: Path, output_directory: Path) -> Path:
+    """Returns the executable of RELEASED_COMMIT, which must be in the history of checkout."""
+    subprocess.run(["git", "clone", "--quiet", "--no-checkout", checkout, output_directory], check=True)
+    subprocess.run(["git", "-C", output_directory, "switch", "--quiet", "--detach", RELEASED_COMMIT], check=True)
+    subprocess.run([output_directory / "mergeq", "--version"], check=True)
+    return output_directory / "mergeq"
+
+
+def upgrade_node(context: Context, name: str) -> None:
+    context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
+    del context.cluster.previous_executables[name]
+    context.cluster.start_nodes(name)
+
+
+def upgrade_cluster(context: Context, random: Random) -> None:
+    coordinators = context.cluster.coordinators
+    faults = LEADER_FAULTS + (PUSH_FAULTS[:1] if context.record.mode == "git" else [])
+    context.load_ended.wait(STAGE_S)
+    for name in (*random.sample(coordinators, len(coordinators)), *WORKERS):
+        start = time.time()
+        if name in WORKERS:
+            with record_fault(context, "upgrade_worker", "workers"), record_outage(context, name):
+                upgrade_node(context, name)
+        else:
+            with record_fault(context, "upgrade_coordinator", "coordinators"):
+                upgrade_node(context, name)
+                wait_for_coordinators(context)
+            inject_each_fault("coordinators", faults, context, random)
+        if context.load_ended.wait(STAGE_S):
+            return
+        context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
+    del context.cluster.previous_executables["client"]
