@@ -1,6 +1,7 @@
 """Runs clusters under load and faults, and checks the records against the promises."""
 
 import argparse
+import gc
 import shutil
 import sys
 import tempfile
@@ -66,7 +67,8 @@ def main(command_line: list[str]) -> Outcome:
     outcomes = {}
     for scenario in dict.fromkeys(arguments.scenario or SCENARIOS):
         runs = list_runs(arguments, scenario, output_directory)
-        with ProcessPoolExecutor(len(runs)) as executor:
+        # A garbage collection of a large record stops every client, and would count as a delay of the cluster.
+        with ProcessPoolExecutor(len(runs), initializer=gc.disable) as executor:
             for path in executor.map(run_scenario, runs):
                 outcomes[path.parent.name] = print_report(read_record(path))
                 sys.stdout.flush()

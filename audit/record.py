@@ -37,7 +37,7 @@ class Record:
     # start, end and exit_status of each `mergeq backup`.
     backups: list[Json] = field(default_factory=list)
     # The restore of the last backup: stop_time of the old coordinators, the command's report, the old epoch's
-    # deliveries, the remote's commit_count and pins, and the stale_worker that ran until stale_worker_stop_time.
+    # deliveries, the mainline's commit_count, and the stale_worker that ran until stale_worker_stop_time.
     restore: Json = field(default_factory=dict)
     # worker, start and end of each interval in which a worker was paused or dead.
     worker_outages: list[Json] = field(default_factory=list)

@@ -45,7 +45,6 @@ def remove_discarded_period(record: Record) -> Record:
         f"{transport} before the restore": deliveries[:event_count]
         for transport, deliveries in record.restore["deliveries"].items()
     }
-    restored_commits = {record.changes.get(change, {}).get("branch", {}).get("commit") for change in restored_changes}
     return replace(
         record,
         requests=remove_discarded_responses(record, restored_events),
@@ -56,11 +55,6 @@ def remove_discarded_period(record: Record) -> Record:
             for worker, lines in record.activity.items()
         },
         executions=[execution for execution in record.executions if execution["build"] not in discarded_builds],
-        # The pin of a discarded submission remains until it expires.
-        pins={
-            commit: [pin for pin in pins if commit in restored_commits or pin not in record.restore["pins"]]
-            for commit, pins in record.pins.items()
-        },
         # To the restored queue, the commit of a change that it never knew is a direct push.
         mainline=[
             {**commit, "change": None}

@@ -5,6 +5,11 @@ from audit.checks.promises import Cases, Promise
 from audit.record import Json
 
 
+def is_reconciled(history: History, landing: Json) -> bool:
+    """The restore discarded such a landing's build, so check_restored_landings checks it."""
+    return landing["change"] in history.reconciled_changes and "build" not in landing
+
+
 def is_supported_by_build(history: History, landing: Json) -> bool:
     funding, finish = history.funded[landing.get("build", "")], history.finished[landing.get("build", "")]
     return (
@@ -23,7 +28,7 @@ def check_landing_rule(history: History) -> Cases:
         change = event.get("change", "")
         if event["type"] in ("change_accepted", "change_released"):
             queue.append(change)
-        if event["type"] == "change_landed" and change not in history.reconciled_changes:
+        if event["type"] == "change_landed" and not is_reconciled(history, event):
             parent = history.accepted[change].get("parent")
             is_unblocked = (
                 change in queue
@@ -48,7 +53,7 @@ def check_worker_trees(history: History) -> Cases:
             ]
             extra = set(run["tree"][:-1]) - set(mainline)
             yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {event}"
-        elif change not in history.reconciled_changes:
+        elif not is_reconciled(history, event):
             yield Promise.WORKER_TREE, False, (event, run)
         mainline.append(change)
 

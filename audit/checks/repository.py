@@ -21,11 +21,19 @@ def check_mainline(history: History) -> Cases:
     indexes = {commit["commit"]: index for index, commit in enumerate(record.mainline)}
     for old, new in pairwise(push["commit"] for push in record.pushes):
         yield Promise.NO_OVERWRITE, 0 <= indexes.get(old, -1) <= indexes.get(new, -1), f"{old} was replaced by {new}"
-    for change in record.changes.values():
-        # Each interrupted attempt leaves a further pin until that expires. A change that fails at once needs none.
-        pins = set(record.pins.get(change["branch"]["commit"], []))
-        if pins or change["state"] != "failed":
-            yield Promise.PINS, bool(pins - set(record.remaining_pins)), (change["id"], pins)
+
+
+def check_pins(history: History) -> Cases:
+    """Each interrupted attempt leaves a further pin until that expires. A change that fails at once needs none."""
+    record = history.record
+    interrupted = {request["subject"] for request in history.select_requests("submit") if request["status"] in (0, 503)}
+    for change, detail in record.changes.items():
+        if "branch" not in detail:
+            continue
+        pins = set(record.pins.get(detail["branch"]["commit"], []))
+        has_failed_at_once = history.resolved[change]["time_s"] == history.accepted[change]["time_s"]
+        if not has_failed_at_once or (pins and change not in interrupted):
+            yield Promise.PINS, bool(pins - set(record.remaining_pins)), (change, pins)
 
 
 def check_commits(history: History) -> Cases:
@@ -56,4 +64,4 @@ def check_mirror_repairs(history: History) -> Cases:
             yield Promise.MIRROR_REPAIR, repair["is_repaired"], repair
 
 
-CHECKS = [check_mainline, check_commits, check_mirror_repairs]
+CHECKS = [check_mainline, check_pins, check_commits, check_mirror_repairs]

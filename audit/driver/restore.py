@@ -44,7 +44,6 @@ def restore_backup(context: Context) -> None:
         shutil.copytree(directory, cluster.directory, dirs_exist_ok=True)
         if record.mode == "git":
             record.restore["commit_count"] = int(context.remote.run_git("rev-list", "--count", "HEAD"))
-            record.restore["pins"] = context.remote.list_pins()
         cluster.start_nodes(*cluster.coordinators, *RESTARTED_WORKERS)
         wait_for_coordinators(context)
 

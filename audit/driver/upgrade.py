@@ -3,17 +3,21 @@
 import signal
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 from random import Random
 
 from audit.driver.cluster import WORKERS
 from audit.driver.context import Context
 from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, wait_for_coordinators
+from audit.driver.polling import wait_until
 from audit.driver.tasks import inject_each_fault, record_fault
 from audit.driver.worker_faults import record_outage
 
 RELEASED_COMMIT = "de8b791"
 STAGE_S = 15
+# Pauses, a broken mainline and rejected pushes can prevent landing for longer than STAGE_S.
+LANDING_TIMEOUT_S = 60
 
 
 def build_release(checkout: Path, output_directory: Path) -> Path:
@@ -28,6 +32,11 @@ def upgrade_node(context: Context, name: str) -> None:
     context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
     del context.cluster.previous_executables[name]
     context.cluster.start_nodes(name)
+
+
+def has_landed_since(context: Context, start: float) -> bool:
+    events = [delivery["event"] for delivery in context.record.deliveries["stream"]]
+    return any(event["type"] == "change_landed" and event["time_s"] > start for event in events)
 
 
 def upgrade_cluster(context: Context, random: Random) -> None:
@@ -46,5 +55,6 @@ def upgrade_cluster(context: Context, random: Random) -> None:
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
             return
+        wait_until(partial(has_landed_since, context, start), LANDING_TIMEOUT_S)
         context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
     del context.cluster.previous_executables["client"]

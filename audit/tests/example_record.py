@@ -137,7 +137,6 @@ def create_restored_record() -> Record:
         "report": {"lost_since_ms": 17_500, "pending_changes": ["a", "b", "c"]},
         "deliveries": record.deliveries,
         "commit_count": 2,
-        "pins": ["pin-d"],
         "stale_worker": "w",
         "stale_worker_stop_time": 85,
     }

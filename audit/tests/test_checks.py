@@ -187,7 +187,7 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     ],
     Promise.CONTROL_ONCE: [edit_event(16, type="unknown")],
     Promise.SAME_EVENTS: [lambda record: record.restore["deliveries"]["stream"][1]["event"].update(change="other")],
-    Promise.PASSING_BUILD: [edit_event(90, type="change_landed", mainline_index=1)],
+    Promise.PASSING_BUILD: [edit_event(90, type="change_landed", mainline_index=1), edit_event(73, build="b1")],
 }
 
 
