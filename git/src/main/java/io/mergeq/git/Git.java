@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the git program in one directory, with a timeout, in the C locale, and without a shell or prompts. Instances are
@@ -40,6 +41,7 @@ public final class Git {
     private final Map<String, String> environment;
     private final boolean readsUserConfig;
     private final ResultCheck resultCheck;
+    private final @Nullable StallDetector stallDetector;
 
     /** Receives the result of each command before it is returned. */
     interface ResultCheck {
@@ -48,7 +50,7 @@ public final class Git {
 
     /** Creates a runner that ignores the system's and the user's git configuration. */
     public Git(Path directory) {
-        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {});
+        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {}, null);
     }
 
     private Git(
@@ -56,12 +58,14 @@ public final class Git {
             Duration timeout,
             Map<String, String> environment,
             boolean readsUserConfig,
-            ResultCheck resultCheck) {
+            ResultCheck resultCheck,
+            @Nullable StallDetector stallDetector) {
         this.directory = directory;
         this.timeout = timeout;
         this.environment = environment;
         this.readsUserConfig = readsUserConfig;
         this.resultCheck = resultCheck;
+        this.stallDetector = stallDetector;
     }
 
     /** Returns {@code text} with the user name and password of each URL replaced. */
@@ -70,22 +74,26 @@ public final class Git {
     }
 
     public Git withTimeout(Duration newTimeout) {
-        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck);
+        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck, stallDetector);
     }
 
     public Git withVariable(String name, String value) {
         Map<String, String> extended = new HashMap<>(environment);
         extended.put(name, value);
-        return new Git(directory, timeout, extended, readsUserConfig, resultCheck);
+        return new Git(directory, timeout, extended, readsUserConfig, resultCheck, stallDetector);
     }
 
     /** Returns a runner that reads the user's configuration, for its credential helpers, proxies and SSH settings. */
     Git withUserConfig() {
-        return new Git(directory, timeout, environment, true, resultCheck);
+        return new Git(directory, timeout, environment, true, resultCheck, stallDetector);
     }
 
     Git withResultCheck(ResultCheck newCheck) {
-        return new Git(directory, timeout, environment, readsUserConfig, newCheck);
+        return new Git(directory, timeout, environment, readsUserConfig, newCheck, stallDetector);
+    }
+
+    Git withStallDetector(StallDetector newDetector) {
+        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, newDetector);
     }
 
     /** Runs git, and throws unless it exits with status 0. */
@@ -105,7 +113,10 @@ public final class Git {
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         configureEnvironment(builder.environment());
-        GitResult result = GitProcess.runProcess(builder, arguments.get(0), input, timeout);
+        String subcommand = arguments.get(0);
+        GitProcess.Monitor monitor =
+                stallDetector == null ? null : stallDetector.createMonitor(builder, subcommand, timeout);
+        GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, monitor);
         resultCheck.checkResult(result);
         return result;
     }

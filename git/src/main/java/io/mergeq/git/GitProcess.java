@@ -16,9 +16,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one process to its end, or ends it and its descendants. */
 final class GitProcess {
+    static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+
     /** The time between SIGTERM, on which git removes its lock files, and SIGKILL. */
     private static final long TERMINATION_TIMEOUT_MS = 2_000;
 
@@ -27,9 +30,18 @@ final class GitProcess {
             .setDaemon(true)
             .build());
 
+    /** Observes one command. */
+    interface Monitor {
+        /** Receives the command's process tree every {@link #MONITOR_INTERVAL}. An exception ends the command. */
+        void checkProcesses(List<ProcessHandle> processes) throws GitException;
+
+        void recordEnd();
+    }
+
     private GitProcess() {}
 
-    static GitResult runProcess(ProcessBuilder builder, String subcommand, String input, Duration timeout)
+    static GitResult runProcess(
+            ProcessBuilder builder, String subcommand, String input, Duration timeout, @Nullable Monitor monitor)
             throws GitException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         Process process;
@@ -42,9 +54,7 @@ final class GitProcess {
             THREADS.execute(() -> writeInput(process, input));
             Future<String> output = THREADS.submit(() -> readText(process.getInputStream()));
             Future<String> errorOutput = THREADS.submit(() -> readText(process.getErrorStream()));
-            if (!process.waitFor(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                throw new TimeoutException();
-            }
+            awaitExit(process, deadlineNs, monitor);
             return new GitResult(
                     subcommand,
                     process.exitValue(),
@@ -60,12 +70,32 @@ final class GitProcess {
             if (process.isAlive()) {
                 terminateProcessTree(process);
             }
+            if (monitor != null) {
+                monitor.recordEnd();
+            }
         }
     }
 
-    private static void terminateProcessTree(Process process) {
-        List<ProcessHandle> tree = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+    private static void awaitExit(Process process, long deadlineNs, @Nullable Monitor monitor)
+            throws InterruptedException, TimeoutException, GitException {
+        while (!process.waitFor(
+                Math.min(MONITOR_INTERVAL.toNanos(), deadlineNs - System.nanoTime()), TimeUnit.NANOSECONDS)) {
+            if (System.nanoTime() - deadlineNs >= 0) {
+                throw new TimeoutException();
+            }
+            if (monitor != null) {
+                monitor.checkProcesses(listProcessTree(process));
+            }
+        }
+    }
+
+    private static List<ProcessHandle> listProcessTree(Process process) {
+        return Stream.concat(Stream.of(process.toHandle()), process.descendants())
                 .toList();
+    }
+
+    private static void terminateProcessTree(Process process) {
+        List<ProcessHandle> tree = listProcessTree(process);
         tree.forEach(ProcessHandle::destroy);
         CompletableFuture.delayedExecutor(TERMINATION_TIMEOUT_MS, TimeUnit.MILLISECONDS, THREADS)
                 .execute(() -> tree.forEach(ProcessHandle::destroyForcibly));

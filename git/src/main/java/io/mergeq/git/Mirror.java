@@ -30,14 +30,16 @@ public final class Mirror {
     private final Git uncheckedGit;
     private final MirrorRepair repair;
     private final RepairScheduler scheduler;
+    private final StallDetector stallDetector;
     private final ReentrantLock mainlineLock = new ReentrantLock(true);
 
-    private Mirror(Path directory, String remoteUrl) {
+    private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout) {
         this.directory = directory;
         this.files = new MirrorFiles(directory, remoteUrl);
         this.uncheckedGit = new Git(directory).withVariable("GIT_DIR", ".");
         this.repair = new MirrorRepair(files, uncheckedGit);
         this.scheduler = new RepairScheduler(repair);
+        this.stallDetector = new StallDetector(minIdleTimeout);
     }
 
     /**
@@ -45,7 +47,11 @@ public final class Mirror {
      * contact {@code remoteUrl}, a URL or an absolute path.
      */
     public static Mirror open(Path directory, String remoteUrl) throws IOException {
-        Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl);
+        return open(directory, remoteUrl, StallDetector.DEFAULT_MIN_IDLE_TIMEOUT);
+    }
+
+    static Mirror open(Path directory, String remoteUrl, Duration minIdleTimeout) throws IOException {
+        Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl, minIdleTimeout);
         mirror.files.writeLayout();
         mirror.uncheckedGit.requireSupportedVersion();
         mirror.files.deleteLocks();
@@ -62,9 +68,9 @@ public final class Mirror {
         return uncheckedGit.withResultCheck(scheduler::rejectErrors);
     }
 
-    /** Returns the runner for commands on {@link #REMOTE}. */
+    /** Returns the runner for commands on {@link #REMOTE}. It throws if the remote stops answering. */
     public Git getRemoteGit() {
-        return addDamageDetection(uncheckedGit.withUserConfig());
+        return addDamageDetection(uncheckedGit.withUserConfig().withStallDetector(stallDetector));
     }
 
     /** Returns a copy of {@code git}, which reads objects of this mirror, whose errors can cause a repair. */

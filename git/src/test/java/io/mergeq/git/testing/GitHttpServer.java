@@ -1,11 +1,14 @@
 package io.mergeq.git.testing;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.mergeq.config.ServerTls;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Serves a {@link TestRemote} on loopback through {@code git http-backend}, with basic authentication. */
 public final class GitHttpServer implements AutoCloseable {
@@ -22,18 +27,33 @@ public final class GitHttpServer implements AutoCloseable {
 
     private final HttpServer server;
     private final TestRemote remote;
+    private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<String> commandLines = ConcurrentHashMap.newKeySet();
+    private final Set<String> userNames = ConcurrentHashMap.newKeySet();
     private volatile boolean passwordRevoked;
     private volatile boolean rateLimited;
 
     public GitHttpServer(TestRemote remote) throws IOException {
+        this(remote, HttpServer.create());
+    }
+
+    /** Starts an HTTPS server. */
+    public GitHttpServer(TestRemote remote, ServerTls tls) throws IOException {
+        this(remote, createHttpsServer(tls));
+    }
+
+    private GitHttpServer(TestRemote remote, HttpServer server) throws IOException {
         this.remote = remote;
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        this.server = server;
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setExecutor(threads);
         server.createContext("/", this::runBackend).setAuthenticator(new BasicAuthenticator("git") {
             @Override
             public boolean checkCredentials(String user, String password) {
                 boolean isToken = user.equals(SECRET) && password.isEmpty();
-                return !passwordRevoked && (isToken || (user.equals("ada") && password.equals(SECRET + "@/ +'")));
+                boolean isOtherAccount = user.equals("bot") && password.equals(SECRET);
+                return !passwordRevoked
+                        && (isToken || isOtherAccount || (user.equals("ada") && password.equals(SECRET + "@/ +'")));
             }
         });
         server.start();
@@ -41,8 +61,12 @@ public final class GitHttpServer implements AutoCloseable {
 
     /** Returns the URL with the user name and password. */
     public String getUrl() {
-        return "http://ada:" + SECRET + "%40%2F%20+'@127.0.0.1:"
-                + server.getAddress().getPort() + "/";
+        return (server instanceof HttpsServer ? "https" : "http") + "://ada:" + SECRET + "%40%2F%20+'@127.0.0.1:"
+                + getPort() + "/";
+    }
+
+    public int getPort() {
+        return server.getAddress().getPort();
     }
 
     public void setPasswordRevoked(boolean revoked) {
@@ -59,9 +83,21 @@ public final class GitHttpServer implements AutoCloseable {
         return Set.copyOf(commandLines);
     }
 
+    /** Returns the user names of the accepted requests. */
+    public Set<String> getUserNames() {
+        return Set.copyOf(userNames);
+    }
+
     @Override
     public void close() {
         server.stop(0);
+        threads.shutdownNow();
+    }
+
+    private static HttpsServer createHttpsServer(ServerTls tls) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(tls.createSslContext()));
+        return server;
     }
 
     private void runBackend(HttpExchange exchange) throws IOException {
@@ -69,6 +105,7 @@ public final class GitHttpServer implements AutoCloseable {
             exchange.sendResponseHeaders(429, -1);
             return;
         }
+        userNames.add(exchange.getPrincipal().getUsername());
         ProcessHandle.current()
                 .descendants()
                 .forEach(process -> process.info().commandLine().ifPresent(commandLines::add));
@@ -91,14 +128,27 @@ public final class GitHttpServer implements AutoCloseable {
             try (OutputStream input = backend.getOutputStream()) {
                 exchange.getRequestBody().transferTo(input);
             }
-            String[] headersAndBody =
-                    new String(backend.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);
-            headersAndBody[0]
+            InputStream response = backend.getInputStream();
+            readHeaders(response)
                     .lines()
                     .map(line -> line.split(": ", 2))
                     .forEach(header -> exchange.getResponseHeaders().add(header[0], header[1]));
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(headersAndBody[1].getBytes(ISO_8859_1));
+            byte[] chunk = new byte[8_192];
+            for (int byteCount = response.read(chunk); byteCount >= 0; byteCount = response.read(chunk)) {
+                exchange.getResponseBody().write(chunk, 0, byteCount);
+                // A keepalive packet must not wait in a buffer.
+                exchange.getResponseBody().flush();
+            }
         }
+    }
+
+    private static String readHeaders(InputStream response) throws IOException {
+        DataInputStream input = new DataInputStream(response);
+        StringBuilder headers = new StringBuilder();
+        while (headers.indexOf("\r\n\r\n") < 0) {
+            headers.append((char) input.readUnsignedByte());
+        }
+        return headers.toString().strip();
     }
 }
