@@ -35,11 +35,7 @@ final class BranchAnalyzer {
             ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges, long expiresAtMs)
             throws GitException {
         if (stack.ownCommits().isEmpty()) {
-            String location = stack.findParentId() == null
-                    ? "has already landed"
-                    : "is already in pending change " + stack.findParentId();
-            return AnalyzedBranch.forFailure(
-                    id, branch, stack, FailureReason.EMPTY_DIFF, "empty diff: every commit of the branch " + location);
+            return AnalyzedBranch.forFailure(id, branch, stack, FailureReason.EMPTY_DIFF, describeEmptyBranch(stack));
         }
         List<BuildRequest.TreeChange> changes = new ArrayList<>();
         stack.ancestors().stream()
@@ -62,6 +58,24 @@ final class BranchAnalyzer {
         GitTask<String> pin = GitTask.startTask(() -> pins.createPin(branch, expiresAtMs));
         DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
         return new AnalyzedBranch(id, branch, stack, diff, pin.run(), null);
+    }
+
+    private static String describeEmptyBranch(BranchStack stack) {
+        AcceptedBranch owner = stack.tipOwner();
+        if (owner == null) {
+            return "empty diff: every commit of the branch is already on the mainline";
+        }
+        String ownerText =
+                "change " + owner.getId() + " (branch " + owner.change().branch() + ")";
+        if (!stack.ancestors().contains(owner)) {
+            return "empty diff: the branch has already landed as part of " + ownerText;
+        }
+        String message = "empty diff: the branch is part of pending " + ownerText
+                + ", which was submitted first, and lands if that change lands";
+        return owner.change().commit().equals(stack.change().commit())
+                ? message
+                : message + "; to land it separately, cancel " + owner.getId() + ", then submit "
+                        + stack.change().branch() + " before " + owner.change().branch() + ", both with new ids";
     }
 
     private static BuildRequest.TreeChange createTreeChange(ChangeId id, GitChange change) {

@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param ancestors the pending changes that it is stacked on, oldest first
  * @param ownCommits its commits that belong to no other change, parents first
  * @param change the branch with the bases that exclude everything but {@code ownCommits}
+ * @param tipOwner the other change to which its last commit belongs
  */
 record BranchStack(
         @Nullable AcceptedBranch previous,
         List<AcceptedBranch> ancestors,
         List<FetchedBranch.Commit> ownCommits,
-        GitChange change) {
+        GitChange change,
+        @Nullable AcceptedBranch tipOwner) {
     static BranchStack computeStack(FetchedBranch branch, Collection<AcceptedBranch> pending, LandedChanges landed) {
         Set<String> commitIds = branch.collectCommitIds();
         Map<ChangeId, AcceptedBranch> pendingById =
@@ -75,7 +77,11 @@ record BranchStack(
                 branch.commits().stream()
                         .filter(commit -> !inheritedIds.contains(commit.id()))
                         .toList(),
-                change);
+                change,
+                related.stream()
+                        .filter(other -> other.analysis().ownCommits().contains(change.commit()))
+                        .findFirst()
+                        .orElse(null));
     }
 
     private static Set<String> collectOwnCommits(Stream<AcceptedBranch> changes) {

@@ -109,6 +109,35 @@ class BranchStackTest {
     }
 
     @Test
+    void explainsHowToLandParentThatIsSubmittedAfterItsChild() throws IOException {
+        remote.createBranch("parent", Map.of("parent", "1"));
+        remote.createBranch("child", "parent", Map.of("child", "1"));
+        queue.submitRef("c1", "child");
+        queue.submitRef("p1", "parent");
+
+        assertThat(((Verdict.Failed) queue.getVerdict("p1")).message())
+                .contains("part of pending change c1 (branch child), which was submitted first")
+                .endsWith("cancel c1, then submit parent before child, both with new ids");
+
+        queue.executeCommand(new Command.CancelChange(new ChangeId("c1"), "mei", false));
+        queue.submitRef("p2", "parent");
+        queue.submitRef("c2", "child");
+        assertThat(queue.landChange("p2")).containsExactly("parent");
+        assertThat(queue.landChange("c2")).containsExactly("child");
+    }
+
+    @Test
+    void namesChildWithWhichParentHasLanded() throws IOException {
+        remote.createBranch("parent", Map.of("parent", "1"));
+        queue.submitNewBranch("child", "parent", Map.of("child", "1"));
+        queue.landChange("child");
+        queue.submitBranch("parent");
+
+        assertThat(((Verdict.Failed) queue.getVerdict("parent")).message())
+                .isEqualTo("empty diff: the branch has already landed as part of change child (branch child)");
+    }
+
+    @Test
     void includesCommitsOfParentThatDidNotLand() throws IOException {
         ChangeId parent =
                 queue.submitNewBranch("parent", "main", Map.of("parent", "1")).getId();
