@@ -50,12 +50,13 @@ final class BranchReader {
                 commits);
     }
 
-    /** Returns the commits that {@code tip} reaches and {@code excludedCommit} does not. */
-    List<MainlineCommit> readMainlineCommits(String excludedCommit, String tip) throws GitException {
-        if (excludedCommit.equals(tip)) {
+    /** Returns the commits that one of {@code tips} reaches and {@code excludedCommit} does not. */
+    List<MainlineCommit> readMainlineCommits(String excludedCommit, List<String> tips) throws GitException {
+        if (tips.equals(List.of(excludedCommit))) {
             return List.of();
         }
-        return git.runCommand("log", "-z", "--format=%at%n%B", excludedCommit + ".." + tip).splitFields().stream()
+        String revisions = String.join("\n", tips) + "\n^" + excludedCommit + "\n";
+        return git.runWithInput(revisions, "log", "-z", "--format=%at%n%B", "--stdin").splitFields().stream()
                 .map(BranchReader::parseMainlineCommit)
                 .toList();
     }

@@ -4,7 +4,6 @@ import io.mergeq.core.ChangeId;
 import io.mergeq.core.LandingIntent;
 import io.mergeq.git.GitException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,7 +16,7 @@ final class LandedChanges {
     private final String mainlineBeforeFetch;
     private final String fetchedMainline;
     private final Set<ChangeId> fetchedIds;
-    private final Set<ChangeId> mergedIds = new HashSet<>();
+    private final Set<ChangeId> mergedIds;
     private List<AcceptedBranch> laterChanges = List.of();
     private String queueMainline;
 
@@ -29,21 +28,17 @@ final class LandedChanges {
         this.mainlineBeforeFetch = queueMainline;
         this.queueMainline = queueMainline;
         String forkPoint = reader.findForkPoint(branch);
-        fetchedIds = readChangeIds(reader, branch, forkPoint, fetchedMainline);
+        fetchedIds = readChangeIds(reader, branch, forkPoint, List.of(fetchedMainline));
         // mergedIds is a subset of fetchedIds.
-        if (!fetchedIds.isEmpty()) {
-            for (String mergeBase : branch.mergeBases()) {
-                mergedIds.addAll(readChangeIds(reader, branch, forkPoint, mergeBase));
-            }
-        }
+        mergedIds = fetchedIds.isEmpty() ? Set.of() : readChangeIds(reader, branch, forkPoint, branch.mergeBases());
     }
 
     private static Set<ChangeId> readChangeIds(
-            BranchReader reader, FetchedBranch branch, String excludedCommit, String tip) throws GitException {
+            BranchReader reader, FetchedBranch branch, String excludedCommit, List<String> tips) throws GitException {
         // A squashed commit has the author time of its change's first commit, which avoids most history lookups.
         Set<String> authorTimes =
                 branch.commits().stream().map(FetchedBranch.Commit::authorTime).collect(Collectors.toSet());
-        return reader.readMainlineCommits(excludedCommit, tip).stream()
+        return reader.readMainlineCommits(excludedCommit, tips).stream()
                 .filter(commit -> authorTimes.contains(commit.authorTime()))
                 .flatMap(commit -> Stream.ofNullable(commit.change()))
                 .collect(Collectors.toSet());
