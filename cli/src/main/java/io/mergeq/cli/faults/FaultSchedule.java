@@ -7,23 +7,41 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A seeded sequence of faults for the coordinators and, at the same time, one for the workers. Each sequence goes through
  * every combination of fault and target in a random order before it repeats one. The seed fixes the order and the
  * durations; which node leads, and how long recovery takes, vary between runs.
+ *
+ * <p>One worker at a time can be protected, so that a build on it runs to its end. This changes no fault's kind, time or
+ * duration: a fault that is drawn for that worker goes to the next one.
  */
 public final class FaultSchedule {
+    private static final long RESET_INTERVAL_MS = 50;
+
     private record Step(Fault fault, boolean targetsLeader) {}
 
     private final FaultCluster cluster;
     private final FaultInjector injector;
     private final List<Fault> faults;
     private final Timings timings;
+    private final Supplier<Optional<String>> protectedWorkerName;
 
     public FaultSchedule(FaultCluster cluster, FaultInjector injector, List<Fault> faults) {
+        this(cluster, injector, faults, Optional::empty);
+    }
+
+    FaultSchedule(
+            FaultCluster cluster,
+            FaultInjector injector,
+            List<Fault> faults,
+            Supplier<Optional<String>> protectedWorkerName) {
+        this.protectedWorkerName = protectedWorkerName;
         this.cluster = cluster;
         this.injector = injector;
         this.faults = List.copyOf(faults);
@@ -56,8 +74,8 @@ public final class FaultSchedule {
             Random stepRandom = new Random(random.nextLong());
             Thread.sleep(stepRandom.nextLong(timings.suspicionTimeout().toMillis() / 2));
             long durationMs = drawDurationMs(step.fault(), role, stepRandom);
-            injector.injectFault(
-                    step.fault(), selectTarget(role, step, stepRandom), stepRandom, () -> Thread.sleep(durationMs));
+            LocalNode target = selectTarget(role, step, stepRandom);
+            injector.injectFault(step.fault(), target, stepRandom, () -> awaitEndOfFault(target, durationMs));
         }
     }
 
@@ -67,7 +85,27 @@ public final class FaultSchedule {
             LocalNode leader = cluster.awaitLeader();
             candidates.removeIf(node -> node.equals(leader) != step.targetsLeader());
         }
-        return candidates.get(random.nextInt(candidates.size()));
+        int index = random.nextInt(candidates.size());
+        boolean isProtected = protectedWorkerName
+                .get()
+                .equals(Optional.of(candidates.get(index).name()));
+        return candidates.get(isProtected ? (index + 1) % candidates.size() : index);
+    }
+
+    /**
+     * Waits for {@code durationMs}, and meanwhile resets the protected worker's connections to {@code target}. A worker
+     * takes 2 s to leave a silent coordinator, so a shorter suspicion timeout would cancel its builds.
+     */
+    private void awaitEndOfFault(LocalNode target, long durationMs) throws IOException, InterruptedException {
+        ProxyNetwork network = cluster.getNetwork();
+        long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
+        while (System.nanoTime() - deadlineNs < 0) {
+            network.resetConnections(protectedWorkerName.get().stream()
+                    .map(worker -> network.getLink(worker, target.name()))
+                    .toList());
+            TimeUnit.NANOSECONDS.sleep(
+                    Math.min(TimeUnit.MILLISECONDS.toNanos(RESET_INTERVAL_MS), deadlineNs - System.nanoTime()));
+        }
     }
 
     /** Most faults end around the suspicion timeout. A quarter of those that stop renewals end around the lease's expiry. */

@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 final class GitFaultsCommand implements Callable<Integer> {
     private static final int BUDGET = 12;
     private static final int MAX_BRANCH_COUNT = 10_000;
-    private static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE_PAST_LEASE);
+    static final List<Fault> FAULTS = List.of(Fault.KILL, Fault.PAUSE_PAST_LEASE);
 
     /** Longer than a lease and its margin, and shorter than a long build. */
     private static final long WORKER_PAUSE_MS = 9_000;
@@ -102,7 +102,8 @@ final class GitFaultsCommand implements Callable<Integer> {
                         () -> sampler.findLiveBuilds().stream().anyMatch(PlantedRepository::isLongBuild)
                                 || !hasPendingChanges.get());
                 pauseWorkers(injector, cluster.listNodes(NodeRole.WORKER));
-                new FaultSchedule(cluster, injector, FAULTS).injectFaults(seed, hasPendingChanges::get);
+                new FaultSchedule(cluster, injector, FAULTS, load::findEndlessBuildWorker)
+                        .injectFaults(seed, hasPendingChanges::get);
                 load.awaitIdleQueue();
                 hasBuilds.set(false);
             });

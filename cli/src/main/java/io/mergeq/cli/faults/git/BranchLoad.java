@@ -3,6 +3,7 @@ package io.mergeq.cli.faults.git;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.VerdictDetail;
@@ -10,6 +11,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.Polling;
 import io.mergeq.cli.verify.CheckResult;
 import io.mergeq.cli.verify.EventSource;
+import io.mergeq.core.BuildState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class BranchLoad {
 
     private final QueueClient client;
     private final List<PlantedBranch> branches;
+    private volatile Optional<String> endlessBuildWorker = Optional.empty();
 
     public BranchLoad(QueueClient client, List<PlantedBranch> branches) {
         this.client = client;
@@ -33,13 +36,16 @@ public final class BranchLoad {
     public void runLoad() {
         branches.forEach(branch -> client.submitBranch(new BranchSubmitRequest(branch.name(), branch.name())));
         for (PlantedBranch branch : branches) {
-            Polling.requireCondition(
-                    "a verdict on " + branch.name(),
-                    () -> client.getChange(branch.name(), Duration.ofSeconds(1))
-                            .state()
-                            .isFinal(),
-                    PROGRESS_TIMEOUT);
+            Polling.requireCondition("a verdict on " + branch.name(), () -> pollVerdict(branch), PROGRESS_TIMEOUT);
         }
+    }
+
+    /**
+     * If the progress timeout is running for an endless change, returns the worker of its oldest running build. Such a
+     * change has no verdict until two builds have reached their timeout.
+     */
+    public Optional<String> findEndlessBuildWorker() {
+        return endlessBuildWorker;
     }
 
     public void awaitIdleQueue() {
@@ -73,6 +79,19 @@ public final class BranchLoad {
                         "clients",
                         "each of " + logCount + " builds that failed a change has its log",
                         wrongLogs));
+    }
+
+    /** Returns whether the change of {@code branch} is final. */
+    private boolean pollVerdict(PlantedBranch branch) {
+        ChangeDetail change = client.getChange(branch.name(), Duration.ofSeconds(1));
+        boolean isFinal = change.state().isFinal();
+        endlessBuildWorker = isFinal || !branch.hasEndlessBuild()
+                ? Optional.empty()
+                : change.builds().stream()
+                        .filter(build -> build.state() == BuildState.RUNNING)
+                        .map(BuildDetail::worker)
+                        .findFirst();
+        return isFinal;
     }
 
     private Optional<String> findLogError(String change, String build) {

@@ -16,4 +16,8 @@ public record PlantedBranch(
     public PlantedBranch {
         files = Map.copyOf(files);
     }
+
+    boolean hasEndlessBuild() {
+        return files.keySet().stream().anyMatch(path -> path.endsWith(".endless"));
+    }
 }
