@@ -186,28 +186,23 @@ public final class Mirror {
     private GitResult fetchWithMainline(Collection<String> commits) throws GitException {
         List<String> refspecs = Stream.concat(Stream.of("+HEAD:" + MAINLINE_REF), commits.stream())
                 .toList();
-        // With --keep even a small clone is stored as a pack, which git syncs.
+        // With --keep even a small clone is stored as a pack, which git syncs. Without a commit graph, which
+        // git otherwise writes only in a garbage collection, each search for a merge base parses commits.
         return getGit().runCommand("for-each-ref", MAINLINE_REF).output().isEmpty()
-                ? runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep")
+                ? runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep", "--write-commit-graph")
                 : runFetch(getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs, "--auto-maintenance");
     }
 
-    private GitResult runFetch(Git git, List<String> refspecs, String option) throws GitException {
+    private GitResult runFetch(Git git, List<String> refspecs, String... options) throws GitException {
         for (String refspec : refspecs) {
             if (refspec.contains(":")) {
                 files.deleteRefLock(refspec.substring(refspec.indexOf(':') + 1));
             }
         }
-        GitResult fetch = git.runUnchecked(
-                joinLines(refspecs),
-                List.of(
-                        "fetch",
-                        "--quiet",
-                        "--no-write-fetch-head",
-                        "--no-show-forced-updates",
-                        option,
-                        "--stdin",
-                        REMOTE));
+        List<String> arguments = new ArrayList<>(
+                List.of("fetch", "--quiet", "--no-write-fetch-head", "--no-show-forced-updates", "--stdin", REMOTE));
+        arguments.addAll(List.of(options));
+        GitResult fetch = git.runUnchecked(joinLines(refspecs), arguments);
         // In this case git keeps the old value of the ref, and exits with status 0.
         if (fetch.errorOutput().contains("shallow roots are not allowed")) {
             throw new GitException("the remote is a shallow repository, but mergeq needs its whole history");

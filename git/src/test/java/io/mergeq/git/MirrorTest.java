@@ -62,6 +62,14 @@ class MirrorTest {
     }
 
     @Test
+    void cloneWritesCommitGraph() throws IOException {
+        mirror.fetchMainline();
+
+        assertThat(mirror.getDirectory().resolve("objects/info/commit-graphs/commit-graph-chain"))
+                .isNotEmptyFile();
+    }
+
+    @Test
     void refusesStaleTipOfShallowRemote() throws IOException {
         mirror.fetchMainline();
         remote.pushToMainline(Map.of("a", "1"));
