@@ -19,6 +19,7 @@ final class BoundedLog extends OutputStream {
     private final int headBytes;
     private final int tailBytes;
     private long writtenBytes;
+    private boolean atLineStart = true;
     private @Nullable IOException writeError;
 
     BoundedLog(Path path, int headBytes, int tailBytes) throws IOException {
@@ -30,8 +31,8 @@ final class BoundedLog extends OutputStream {
     }
 
     /** Appends a line of the worker's own. */
-    void writeNote(String text) {
-        byte[] line = ("mergeq: " + text + "\n").getBytes(UTF_8);
+    synchronized void writeNote(String text) {
+        byte[] line = ((atLineStart ? "" : "\n") + "mergeq: " + text + "\n").getBytes(UTF_8);
         write(line, 0, line.length);
     }
 
@@ -50,6 +51,7 @@ final class BoundedLog extends OutputStream {
                 file.write(bytes, offset + copied, count);
                 copied += count;
                 writtenBytes += count;
+                atLineStart = bytes[offset + copied - 1] == '\n';
             }
         } catch (IOException e) {
             writeError = e;

@@ -24,8 +24,8 @@ final class BuildRunner {
     /** Git's errors for a tree that no worker can check out. */
     private static final Pattern INVALID_TREE_ERROR = Pattern.compile("error: invalid path|File name too long");
 
-    /** Git's error for a commit that a reachable remote does not have. */
-    private static final String MISSING_COMMIT_ERROR = "not our ref";
+    /** Git's errors, with and without protocol version 2, for a commit that a reachable remote does not have. */
+    private static final Pattern MISSING_COMMIT_ERROR = Pattern.compile("not our ref|unadvertised object");
 
     private static final int MAX_MESSAGE_LENGTH = 1_000;
     private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
@@ -83,7 +83,7 @@ final class BuildRunner {
         } else if (fetchError.isPresent()) {
             // A build that its worker cancels is funded again, and never counts against the change.
             return createReport(
-                    fetchError.get().contains(MISSING_COMMIT_ERROR) ? BuildResult.LOST : BuildResult.CANCELLED,
+                    MISSING_COMMIT_ERROR.matcher(fetchError.get()).find() ? BuildResult.LOST : BuildResult.CANCELLED,
                     "cannot fetch from the repository: " + fetchError.get());
         }
         ApplyResult applied = new ChangeApplier(mirror).applyFetchedChanges(mainlineCommit, request.changes(), 0);

@@ -9,10 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +41,9 @@ final class Checkout {
     }
 
     /** Makes the working tree equal to {@code commit}, with no other file. */
-    void resetTo(String commit) throws IOException, InterruptedException {
+    void resetToCommit(String commit) throws IOException, InterruptedException {
         if (!created || !tryIncrementalReset(commit)) {
-            deletePaths(gitDirectory, directory);
+            FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit);
             checkOutCommit(commit);
@@ -58,27 +55,15 @@ final class Checkout {
                 gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
     }
 
-    /** Deletes {@code paths} recursively, including read-only directories, and follows no symbolic link. */
-    static void deletePaths(Path... paths) throws IOException, InterruptedException {
-        String script =
-                "rm -rf \"$@\" || { find \"$@\" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf \"$@\"; }";
-        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "sh"));
-        Stream.of(paths).map(Path::toString).forEach(command::add);
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        if (process.waitFor() != 0) {
-            throw new IOException("cannot delete " + List.of(paths));
-        }
-    }
-
     private boolean tryIncrementalReset(String commit) throws InterruptedException {
         if (!Files.exists(gitDirectory.resolve("index")) || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
             return false;
         }
         try {
-            deletePaths(directory.resolve(".git"));
+            if (changesAttributes(commit)) {
+                return false;
+            }
+            FileTrees.resetDirectories(directory);
             untrackSubmodules();
             git.runCommand("clean", "-ffdxq");
             // Git only warns about a file that it cannot delete.
@@ -87,6 +72,12 @@ final class Checkout {
             LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
             return false;
         }
+    }
+
+    /** Git does not rewrite an unchanged file whose attributes, such as its line endings, have changed. */
+    private boolean changesAttributes(String commit) throws IOException {
+        return git.runCommand("diff-tree", "-r", "-z", "--name-only", "HEAD", commit, "--").splitFields().stream()
+                .anyMatch(path -> ("/" + path).endsWith("/.gitattributes"));
     }
 
     private GitResult checkOutCommit(String commit) throws IOException {

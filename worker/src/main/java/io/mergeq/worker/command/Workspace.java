@@ -46,8 +46,8 @@ final class Workspace {
 
     /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
     void prepareBuild(String commit, String command, List<String> targets) throws IOException, InterruptedException {
-        checkout.resetTo(commit);
-        Checkout.deletePaths(getBuildDirectory());
+        checkout.resetToCommit(commit);
+        FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), command + "\n");
         Files.write(getTargetsFile(), targets);

@@ -117,6 +117,48 @@ class CommandBuildExecutorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"git init -q source", "chmod a-w source"})
+    void buildSeesNoEditOfATrackedDirectoryByThePreviousBuild(String modification) throws IOException {
+        String commit = remote.pushToMainline(Map.of("source/file", "1\n"));
+        try (ExecutorFixture fixture = createFixture("find source -perm -u+w; " + modification)) {
+            for (int index = 0; index < 2; index++) {
+                assertThat(fixture.getLog(fixture.startBuild(commit)))
+                        .endsWith(commit + "\nsource\nsource/file\nmergeq: passed\n");
+            }
+        }
+    }
+
+    @Test
+    void checkoutFollowsTheAttributesOfItsOwnTree() throws IOException {
+        GitChange change = remote.createBranch("crlf", Map.of(".gitattributes", "README eol=crlf\n"));
+        try (ExecutorFixture fixture = createFixture("cat README")) {
+            assertThat(fixture.getLog(fixture.startBuild(mainline, change))).contains("repository\r\n");
+            assertThat(fixture.getLog(fixture.startBuild(mainline))).contains("repository\n");
+            assertThat(fixture.getLog(fixture.startBuild(mainline, change))).contains("repository\r\n");
+        }
+    }
+
+    @Test
+    void checkoutKeepsUnchangedFile() throws IOException {
+        GitChange change = remote.createBranch("other", Map.of("source/file", "1\n"));
+        try (ExecutorFixture fixture = createFixture("stat -c '%i %y' README")) {
+            String firstStatus = fixture.getLog(fixture.startBuild(mainline, change))
+                    .lines()
+                    .toList()
+                    .get(1);
+
+            assertThat(fixture.getLog(fixture.startBuild(mainline))).contains(firstStatus);
+        }
+    }
+
+    @Test
+    void resultStartsANewLineOfTheLog() throws IOException {
+        try (ExecutorFixture fixture = createFixture("printf done")) {
+            assertThat(fixture.getLog(fixture.startBuild(mainline))).endsWith("\ndone\nmergeq: passed\n");
+        }
+    }
+
     @Test
     void treeThatCannotBeCheckedOutFailsAndLeavesTheCheckoutUsable() throws IOException {
         Git git = remote.getRemoteGit();
@@ -184,6 +226,20 @@ class CommandBuildExecutorTest {
 
             assertThat(report.result()).isEqualTo(BuildResult.CANCELLED);
             assertThat(report.message()).startsWith("cannot fetch from the repository");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"git upload-pack", "env -u GIT_PROTOCOL git upload-pack"})
+    void buildOfACommitThatTheRemoteLacksIsLost(String uploadCommand) throws IOException {
+        BuildConfig config = new BuildConfig(remote.getUrl(), "true", ExecutorFixture.LONG_DURATION);
+        try (ExecutorFixture fixture = new ExecutorFixture(directory.resolve("worker"), config, Duration.ZERO)) {
+            new Git(directory.resolve("worker/mirror.git"))
+                    .runCommand("config", "remote.mergeq.uploadPack", uploadCommand);
+            GitChange change = new GitChange("missing", "1".repeat(40), List.of(mainline));
+
+            assertThat(fixture.startBuild(mainline, change).awaitReport().result())
+                    .isEqualTo(BuildResult.LOST);
         }
     }
 
