@@ -71,9 +71,9 @@ final class BuildControl implements BuildExecutor.RunningBuild {
 
     /** Blocks for {@code delay}, or until a stop is requested. */
     void awaitStopRequest(Duration delay) throws InterruptedException {
-        long startNs = System.nanoTime();
-        while (!isStopRequested() && !Watchdog.hasElapsed(startNs, delay)) {
-            awaitSignal(delay.minusNanos(System.nanoTime() - startNs).plusMillis(1));
+        Deadline deadline = Deadline.after(delay);
+        while (!isStopRequested() && !deadline.hasPassed()) {
+            awaitSignal(deadline.getRemainingTime().plusMillis(1));
         }
     }
 }

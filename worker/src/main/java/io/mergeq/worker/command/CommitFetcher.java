@@ -40,11 +40,11 @@ final class CommitFetcher {
     Optional<String> fetchCommits(BuildRequest request, BuildControl control) throws InterruptedException {
         List<String> commits =
                 ChangeApplier.listRequiredCommits(Objects.requireNonNull(request.mainlineCommit()), request.changes());
-        long startNs = System.nanoTime();
+        Deadline deadline = Deadline.after(retryTimeout);
         long backoffMs = INITIAL_BACKOFF_MS;
         while (!control.isStopRequested()) {
             Optional<String> error = awaitFetch(commits, control);
-            if (error.isEmpty() || Watchdog.hasElapsed(startNs, retryTimeout)) {
+            if (error.isEmpty() || deadline.hasPassed()) {
                 return error;
             }
             if (backoffMs == INITIAL_BACKOFF_MS) {

@@ -21,10 +21,10 @@ import java.util.regex.Pattern;
  * {@code /proc/PID/limits}, and copies it to every descendant. Unlike a process group, a session, a parent or an
  * environment variable, it survives daemonizing and {@code env -i}; unlike a cgroup or a namespace, it needs no privilege.
  *
- * @param first the lowest limit that matches
- * @param last the highest limit that matches
+ * @param minLimit the lowest limit that matches
+ * @param maxLimit the highest limit that matches
  */
-record ProcessMarker(long first, long last) {
+record ProcessMarker(long minLimit, long maxLimit) {
     private static final String LIMIT_NAME = "Max file locks";
     private static final Pattern SOFT_LIMIT = Pattern.compile(LIMIT_NAME + " +(\\d{1,18}) ");
     private static final int WORKSPACE_INDEX_BITS = 20;
@@ -42,8 +42,8 @@ record ProcessMarker(long first, long last) {
         Object inode =
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
         long hash = UUID.nameUUIDFromBytes(inode.toString().getBytes(UTF_8)).getLeastSignificantBits();
-        long first = ((hash & WORKER_HASH_MASK) + 1) << WORKSPACE_INDEX_BITS;
-        return new ProcessMarker(first, first + (1L << WORKSPACE_INDEX_BITS) - 1);
+        long minLimit = ((hash & WORKER_HASH_MASK) + 1) << WORKSPACE_INDEX_BITS;
+        return new ProcessMarker(minLimit, minLimit + (1L << WORKSPACE_INDEX_BITS) - 1);
     }
 
     static ProcessMarker of(long limit) {
@@ -51,7 +51,7 @@ record ProcessMarker(long first, long last) {
     }
 
     ProcessMarker forWorkspace(int index) {
-        return of(first + index);
+        return of(minLimit + index);
     }
 
     /** Returns the live processes with this marker, except the calling process. */
@@ -85,7 +85,7 @@ record ProcessMarker(long first, long last) {
             return false;
         }
         long limit = Long.parseLong(matcher.group(1));
-        return first <= limit && limit <= last;
+        return minLimit <= limit && limit <= maxLimit;
     }
 
     /** A zombie has ended, unless only its main thread has exited. */

@@ -29,7 +29,7 @@ final class Watchdog {
 
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     private final ProcessMarker marker;
-    private volatile long deadlineNs = System.nanoTime();
+    private volatile long killAtNs = System.nanoTime();
     private volatile boolean cancelled;
 
     private Watchdog(ProcessMarker marker) {
@@ -66,12 +66,12 @@ final class Watchdog {
     }
 
     private CommandOutcome awaitCommand(Process process, Duration timeout) throws InterruptedException {
-        long startNs = System.nanoTime();
+        Deadline deadline = Deadline.after(timeout);
         while (!process.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
             if (hasLeaseEnded()) {
                 return CommandOutcome.of(CommandOutcome.Cause.LEASE_ENDED);
             }
-            boolean timedOut = hasElapsed(startNs, timeout);
+            boolean timedOut = deadline.hasPassed();
             if (timedOut || cancelled) {
                 terminateProcesses();
                 return CommandOutcome.of(timedOut ? CommandOutcome.Cause.TIMED_OUT : CommandOutcome.Cause.CANCELLED);
@@ -81,10 +81,10 @@ final class Watchdog {
     }
 
     private void terminateProcesses() throws InterruptedException {
-        long startNs = System.nanoTime();
+        Deadline deadline = Deadline.after(TERMINATION_TIMEOUT);
         marker.findProcesses().forEach(ProcessHandle::destroy);
         while (!hasLeaseEnded()
-                && !hasElapsed(startNs, TERMINATION_TIMEOUT)
+                && !deadline.hasPassed()
                 && !marker.findProcesses().isEmpty()) {
             Thread.sleep(POLL_INTERVAL_MS);
         }
@@ -104,19 +104,15 @@ final class Watchdog {
             line = null;
         }
         if (line == null) {
-            deadlineNs = System.nanoTime();
+            killAtNs = System.nanoTime();
         } else if (line.equals(CANCEL)) {
             cancelled = true;
         } else {
-            deadlineNs = Long.parseLong(line);
+            killAtNs = Long.parseLong(line);
         }
     }
 
     private boolean hasLeaseEnded() {
-        return System.nanoTime() - deadlineNs >= 0;
-    }
-
-    static boolean hasElapsed(long startNs, Duration duration) {
-        return Duration.ofNanos(System.nanoTime() - startNs).compareTo(duration) >= 0;
+        return System.nanoTime() - killAtNs >= 0;
     }
 }

@@ -84,17 +84,17 @@ final class WatchdogClient {
                 ready.thenApplyAsync(unused -> CommandOutcome.parseLine(readResponse(responses)), threads);
         control.signalOnCompletion(ready);
         control.signalOnCompletion(outcome);
-        long startNs = System.nanoTime();
-        long lastRunningNs = startNs;
+        Deadline commandDeadline = Deadline.after(timeout);
+        Deadline responseDeadline = Deadline.after(RESPONSE_TIMEOUT);
         while (!outcome.isDone()) {
             if (control.isAborted()) {
                 return CommandOutcome.of(CommandOutcome.Cause.LEASE_ENDED);
             } else if (control.isStopRequested()) {
                 instructions.println(Watchdog.CANCEL);
-            } else if (!Watchdog.hasElapsed(startNs, timeout)) {
-                lastRunningNs = System.nanoTime();
+            } else if (!commandDeadline.hasPassed()) {
+                responseDeadline = Deadline.after(RESPONSE_TIMEOUT);
             }
-            if (Watchdog.hasElapsed(lastRunningNs, RESPONSE_TIMEOUT)) {
+            if (responseDeadline.hasPassed()) {
                 throw new IOException(
                         "the watchdog did not stop the command in " + RESPONSE_TIMEOUT.toSeconds() + " s");
             }
@@ -112,7 +112,7 @@ final class WatchdogClient {
     }
 
     private List<String> createCommandLine(Workspace workspace) {
-        String limit = Long.toString(workspace.getMarker().first());
+        String limit = Long.toString(workspace.getMarker().minLimit());
         // In a session of its own, the watchdog is not stopped or killed together with the worker's process group.
         List<String> command = new ArrayList<>(List.of("setsid", "bash", "-c", LAUNCH_SCRIPT, limit));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

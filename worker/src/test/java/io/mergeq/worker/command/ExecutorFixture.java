@@ -86,11 +86,9 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
-        long startNs = System.nanoTime();
+        Deadline deadline = Deadline.after(WAIT_TIMEOUT);
         while (!condition.getAsBoolean()) {
-            assertThat(Watchdog.hasElapsed(startNs, WAIT_TIMEOUT))
-                    .as("timeout before " + description)
-                    .isFalse();
+            assertThat(deadline.hasPassed()).as("timeout before " + description).isFalse();
             Thread.sleep(10);
         }
     }
