@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
@@ -76,13 +78,8 @@ public final class BranchSubmitter {
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
         BranchStack stack =
                 BranchStack.computeStack(branch, List.of(), new LandedChanges(reader, queue, branch, mainlineCommit));
-        new AnalyzedBranch(
-                        ChangeId.MAINLINE,
-                        branch,
-                        stack,
-                        targets.analyzeDiff(mainlineCommit, mainlineCommit),
-                        null,
-                        null)
+        targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
+        analyzer.analyzeBranch(ChangeId.MAINLINE, branch, stack, Set.of(), 0)
                 .createChange(List.of(), maxTargetCount)
                 .toPayload();
     }

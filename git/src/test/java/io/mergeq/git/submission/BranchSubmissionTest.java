@@ -125,6 +125,18 @@ class BranchSubmissionTest {
     }
 
     @Test
+    void warmsUpWithTargetGraphAndSubmitsNothing() throws IOException {
+        String mainline = queue.pushToMainline(
+                Map.of(".mergeq/targets.yaml", "format: mergeq-targets/1\ntargets:\n- {name: a, paths: [a]}\n"));
+        queue.submitBranch("main");
+
+        queue.submitter.warmUpCaches(mainline);
+
+        assertThat(queue.readUndecidedChanges().submissions()).isEmpty();
+        assertThat(queue.listPinnedCommits()).isEmpty();
+    }
+
+    @Test
     void failsMainlineItselfAsEmpty() throws IOException {
         queue.submitBranch("main");
 
