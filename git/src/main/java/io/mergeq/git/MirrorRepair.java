@@ -46,27 +46,27 @@ final class MirrorRepair {
         return lock.readLock();
     }
 
-    /** Scans loose objects, pack checksums and refs, and returns whether it had to repair any. It reads no history. */
+    /** Scans loose objects, commit graphs, pack checksums and refs, and returns whether it had to repair any. It reads no history. */
     boolean repairFiles() throws IOException {
         files.writeLayout();
         ObjectFiles objects = files.getObjects();
-        List<Path> damagedObjects = new ArrayList<>();
+        List<Path> damagedFiles = new ArrayList<>();
         for (Path file : files.listFiles()) {
             if (objects.isMismatchedPackIndex(file)) {
                 emptyMirror(file + " does not match its pack");
                 return true;
             }
-            if (objects.isDamagedLooseObject(file)) {
-                damagedObjects.add(file);
+            if (objects.isDamagedLooseObject(file) || objects.isDamagedCommitGraph(file)) {
+                damagedFiles.add(file);
             }
         }
-        if (damagedObjects.isEmpty() && hasValidRefs()) {
+        if (damagedFiles.isEmpty() && hasValidRefs()) {
             return false;
         }
-        LOGGER.warn("The git mirror is damaged; rolling back its refs and deleting {} objects", damagedObjects.size());
+        LOGGER.warn("The git mirror is damaged; rolling back its refs and deleting {} files", damagedFiles.size());
         editExclusively(() -> {
             files.rollBackRefs();
-            for (Path file : damagedObjects) {
+            for (Path file : damagedFiles) {
                 Files.deleteIfExists(file);
             }
             if (!hasValidRefs()) {

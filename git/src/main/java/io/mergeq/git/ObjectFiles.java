@@ -1,9 +1,12 @@
 package io.mergeq.git;
 
+import com.google.common.io.ByteStreams;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.zip.ZipException;
 /** Writes and verifies files of the object database in {@code directory}, without starting git. */
 record ObjectFiles(Path directory) {
     private static final Pattern LOOSE_OBJECT_PATH = Pattern.compile("[0-9a-f]{2}/[0-9a-f]{38}");
+    private static final Pattern COMMIT_GRAPH_PATH = Pattern.compile("info/commit-graph(s/.*\\.graph)?");
     private static final int CHECKSUM_BYTES = 20;
 
     /** Writes {@code object}, which starts with its header, and returns its id. Like git, it does not sync the file. */
@@ -49,6 +53,23 @@ record ObjectFiles(Path directory) {
             return true;
         } catch (NoSuchFileException e) {
             // A concurrent git gc has packed the object.
+            return false;
+        }
+    }
+
+    /** Returns whether {@code file} is a commit graph that does not end with its checksum. {@code git fsck} can miss that. */
+    boolean isDamagedCommitGraph(Path file) throws IOException {
+        if (!COMMIT_GRAPH_PATH.matcher(directory.relativize(file).toString()).matches()) {
+            return false;
+        }
+        MessageDigest digest = createDigest();
+        // A concurrent git gc may replace the file, so its size and content come from one descriptor.
+        try (SeekableByteChannel channel = Files.newByteChannel(file)) {
+            InputStream stream = Channels.newInputStream(channel);
+            InputStream content = ByteStreams.limit(stream, Math.max(0, channel.size() - CHECKSUM_BYTES));
+            ByteStreams.exhaust(new DigestInputStream(content, digest));
+            return !Arrays.equals(digest.digest(), stream.readAllBytes());
+        } catch (NoSuchFileException e) {
             return false;
         }
     }

@@ -97,6 +97,17 @@ class MirrorRepairTest {
         assertThat(openMirror().getGeneration()).isZero();
     }
 
+    @Test
+    void deletesCommitGraphOnlyIfItIsDamaged() throws IOException {
+        assertThat(openMirror().getGeneration()).isZero();
+        MirrorDamage.TRUNCATED_COMMIT_GRAPH.damageMirror(mirrorDirectory);
+
+        mirror = openMirror();
+
+        assertThat(mirror.getGit().runCommand("log", clonedCommit).errorOutput())
+                .isEmpty();
+    }
+
     private Mirror openMirror() throws IOException {
         return Mirror.open(mirrorDirectory, remote.getUrl());
     }

@@ -22,7 +22,7 @@ public enum MirrorDamage {
     EMPTY_PACK_INDEXES(".*\\.idx", rewriteFile(content -> new byte[0])),
     ZEROED_PACKED_REFS("packed-refs", rewriteFile(content -> new byte[content.length])),
     TRUNCATED_COMMIT_GRAPH(".*\\.graph", rewriteFile(MirrorDamage::truncateContent)),
-    EMPTY_COMMIT_GRAPH_CHAIN(".*/commit-graph-chain", rewriteFile(content -> new byte[0])),
+    ZEROED_COMMIT_GRAPH_CHAIN(".*/commit-graph-chain", rewriteFile(content -> new byte[content.length])),
     EMPTY_REFS("refs/.*", rewriteFile(content -> new byte[0])),
     STALE_LOCKS("refs/.*|config|HEAD", file -> Files.createFile(Path.of(file + ".lock"))),
     EMPTY_CONFIG("config", rewriteFile(content -> new byte[0])),
