@@ -79,6 +79,40 @@ CPU time fell by 45% in both, so both use the flag. Wall time was worse in two o
 shared. The guess that `SimulationTest` would slow down was wrong (37 s against 34 s in the last pair). The cost is that the
 suite never runs code that C2 compiled; the long fault tests and the audit do.
 
+## Production setups
+
+Four containers ran a minimal Debian 12 in user namespaces, with systemd 252 as pid 1 and only `openjdk-17-jre-headless`: three
+coordinators and a worker, with TLS, landing on an HTTPS remote with a password. The commits were `de8b791` and, after the fixes, `00f7916`.
+
+| What | Result |
+| --- | --- |
+| Rolling upgrade from `c6d56b6` to `de8b791`, and from there to `00f7916`, while the old client submitted branches | No submission failed. All 21 and 20 changes landed once, and `verify` found no violation |
+| `SIGKILL` to a coordinator and to a worker | systemd restarted each, and the worker's build ran again |
+| `systemctl stop` on a worker whose build had started a daemon, 13 times | No process remained, and each build was `lost` |
+| Backup and restore under systemd; `mergeq demo` on the JRE | Worked as written |
+| Prometheus 2.34, with and without TLS | Scraped without errors |
+| The page in Chromium, as a submitter, trusting `ca.pem` | Showed a build log, cancelled the user's change and refused another's |
+| Outside the containers: `--coordinators 5`, with two killed during a replay, and with three killed; `--coordinators 1`, killed during a build | No violation. With three down, `submit` exited with 3, and `cluster up` recovered |
+
+| Finding | Fix |
+| --- | --- |
+| In Zsh, completing any option printed `command not found: compopt` | The script calls it only in Bash. Picocli's alias has no effect under the documented `eval` |
+| The documented query gave a p99 of 59.4 s for changes that landed in 3 s | Buckets start at 1 s instead of 60 s, and it gives 4.97 s |
+| `max`, which the page advised, returned the stale backlog of a coordinator that was cut off | The page's query filters on `mergeq_ready` |
+| systemd sent `SIGTERM` to builds as well, whose exit races the worker's abort. I expected failed builds, but all 90 were `lost` | `KillMode=mixed` removes the race anyway |
+| The unit had the default `OOMPolicy=stop`, so one build's OOM kill would stop the worker | `OOMPolicy=continue`. Not exercised: the containers had no memory controller |
+| After an upgrade, systemd kept the old unit. A worker whose host name does not resolve needs `name` | The deployment page says both |
+
+## Figures and limits
+
+Every link, anchor and commit in the README and `docs/` was checked by script, and the stated limits against the constants in the
+code. Each benchmark command was started, and stopped after 8 to 25 s unless it was short.
+
+- The p50 and p99 of `peak` and the whole calibration table came out identical at `00f7916`. The errors of land-time
+  estimates had moved by up to 1.1 points at the median since `c8dd692`.
+- One limit was wrong: event polls were limited to 10,000, not the documented 20,000.
+- About ten figures on the git and performance pages lacked a command or a commit.
+
 ## The last run
 
 As a new user on JDK 25 and 2 cores, from an empty Maven repository, `./mergeq demo` passed at `d4d5655` in 170 s, build included.
@@ -88,11 +122,12 @@ directory. The test's script now sets `PATH`, and the suite passed at `8adbb5c` 
 ## Left as it is
 
 - `mergeq cluster status` reports the coordinators of other machines as `down`. The deployment page says so.
+- `submit` retries a full queue, so it exits with 3 only after about 5 s.
+- An installed copy finds `~/.mergeq` through the account's home directory, and ignores `HOME`. Changing that could hide an existing cluster.
 - `./mvnw` by itself still fails on a path that the locale cannot encode.
 - A JVM that exits with RocksDB open can crash in a background flush. It was seen once, on `SIGTERM` to the history benchmark's
   generator, and never in a coordinator.
 
 ## Not checked
 
-- The units under a running systemd, so neither `Restart=` nor the stop of a worker's control group.
-- A remote over HTTPS ([HTTP and SSH](real-remotes.md) were), a Prometheus server, completion in Zsh, and a JRE without a JDK.
+- A hosted git service, a browser other than Chromium, and a reboot or an OOM kill under systemd.
