@@ -49,7 +49,7 @@ public final class AdaptivePlanner implements Planner {
     private final DurationPrior durations = new DurationPrior();
     private final LatencyWindow latencies = new LatencyWindow();
     private final OutcomeModel model = new OutcomeModel(priors);
-    private final DelayCostModel costs = new DelayCostModel(durations, latencies);
+    private final DelayCostModel costs;
     private final ValueAllocator allocator = new ValueAllocator();
     private final FailureAdvisor failures = new FailureAdvisor();
     private final EvaluationSchedule schedule = new EvaluationSchedule();
@@ -66,6 +66,7 @@ public final class AdaptivePlanner implements Planner {
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
+        this.costs = new DelayCostModel(queue, durations, latencies);
         this.roundTimeMs = queue.getTimeMs();
         recentOutcomes.forEach(this::learnOutcome);
         queue.getPendingChanges().forEach(this::addHead);
@@ -141,7 +142,7 @@ public final class AdaptivePlanner implements Planner {
 
     private void addHead(PendingChange change) {
         Head head = graph.addHead(change, model.addChange(change));
-        costs.initializeCurve(head);
+        costs.initializeCurve(head, graph.getHeads().size() - 1);
         schedule.markDue(head);
     }
 

@@ -43,10 +43,7 @@ final class BuildValuation {
     private final Head head;
     private final ChangeBelief belief;
     private final double decisionRate;
-
-    /** The probability that the head is neither withdrawn nor failed with its stack parent. */
-    private final double relevance;
-
+    private final double maxThroughputRate;
     private final double informationRate;
     private final double defectUncertainty;
     private final double conflictUncertainty;
@@ -68,8 +65,10 @@ final class BuildValuation {
         this.head = head;
         this.belief = head.belief;
         double scaleMs = costs.getTimeScaleMs();
-        this.relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
+        // The probability that the head is neither withdrawn nor failed with its stack parent.
+        double relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
 
+        this.maxThroughputRate = relevance * THROUGHPUT_RATE * head.delayCurve.backlogDiscount;
         double finishMs = nowMs + head.durationMs;
         this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + DECISION_LOOKAHEAD * scaleMs);
         this.informationRate = relevance * costs.getInformationRate(head, finishMs + INFORMATION_LOOKAHEAD * scaleMs);
@@ -127,7 +126,7 @@ final class BuildValuation {
         double decidingProbability = path.correctedProbability * getNeedProbability(path);
         double revealed = getRevealedProbability(path.clarity)
                 + conflictUncertainty * getDetectionGain(conflictMissProbability, path.clarity);
-        double throughputRate = relevance * THROUGHPUT_RATE * Math.sqrt(decidingProbability);
+        double throughputRate = maxThroughputRate * Math.sqrt(decidingProbability);
         return (decidingProbability * (decisionRate + throughputRate) + revealed * informationRate)
                 / (1 - decidingProbability + MIN_WASTE_SHARE);
     }

@@ -5,6 +5,7 @@ import static io.mergeq.planner.adaptive.DelayCurve.OWN_RATE;
 import static io.mergeq.planner.adaptive.DelayCurve.READY;
 import static io.mergeq.planner.adaptive.DelayCurve.UNBLOCKED;
 
+import io.mergeq.core.QueueView;
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,13 @@ final class DelayCostModel {
     private static final double WASTE_RATE_PER_DEPENDENT = 1.7;
     private static final double DEPENDENT_EXPONENT = 1.14;
 
+    /**
+     * The queue index, in budgets, from which builds are discounted. A build that far back saves as many slots if it runs
+     * later, so the slots go to the front first: see journal/backlog-order.md.
+     */
+    private static final double BACKLOG_START = 1.5;
+
+    private final QueueView queue;
     private final DurationPrior durations;
     private final LatencyWindow latencies;
 
@@ -64,7 +72,8 @@ final class DelayCostModel {
     private int recomputationStep;
     private double maxTailRate = TAIL_RATE;
 
-    DelayCostModel(DurationPrior durations, LatencyWindow latencies) {
+    DelayCostModel(QueueView queue, DurationPrior durations, LatencyWindow latencies) {
+        this.queue = queue;
         this.durations = durations;
         this.latencies = latencies;
     }
@@ -88,7 +97,7 @@ final class DelayCostModel {
         DelayCurve curve = head.delayCurve;
         double dependentCount = head.dependents.size() + curve.expectedArrivalCount;
         return UNHEDGED_DESCENDANT_SHARE * interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs))
-                + WASTE_RATE_PER_DEPENDENT * Math.pow(dependentCount, DEPENDENT_EXPONENT);
+                + curve.backlogDiscount * WASTE_RATE_PER_DEPENDENT * Math.pow(dependentCount, DEPENDENT_EXPONENT);
     }
 
     /** Moves the grid to {@code nowMs}, and schedules the recomputation of every curve. {@code heads} is in queue order. */
@@ -112,7 +121,7 @@ final class DelayCostModel {
         for (int remaining = edgeCount; remaining > 0 && recomputationStep < 2 * headCount; recomputationStep++) {
             if (recomputationStep < headCount) {
                 Head head = recomputedHeads.get(recomputationStep);
-                computeForward(head);
+                computeForward(head, recomputationStep);
                 remaining -= POINT_COUNT + head.getDependencies().length;
             } else {
                 Head head = recomputedHeads.get(2 * headCount - 1 - recomputationStep);
@@ -124,17 +133,18 @@ final class DelayCostModel {
     }
 
     /** Computes the curve of a new head, which has no dependents, on the current grid. */
-    void initializeCurve(Head head) {
+    void initializeCurve(Head head, int queueIndex) {
         int recentCount = 0;
         for (Head dependency : head.getDependencies()) {
             recentCount += head.acceptedAtMs - dependency.acceptedAtMs < timeScaleMs ? 1 : 0;
         }
         head.delayCurve.expectedArrivalCount = recentCount + 0.5;
-        computeForward(head);
+        computeForward(head, queueIndex);
         computeBackward(head);
     }
 
-    private void computeForward(Head head) {
+    private void computeForward(Head head, int queueIndex) {
+        head.delayCurve.backlogDiscount = computeBacklogDiscount(queueIndex);
         double[] values = head.delayCurve.values;
         Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 1);
         for (Head dependency : head.getDependencies()) {
@@ -178,6 +188,11 @@ final class DelayCostModel {
                         + Math.max(values[DESCENDANT_RATE + point], other[DESCENDANT_RATE + point]);
             }
         }
+    }
+
+    private double computeBacklogDiscount(int queueIndex) {
+        double depth = 1 + (double) queueIndex / Math.max(1, queue.getLedger().getBudget()) - BACKLOG_START;
+        return depth > 1 ? 1 / (depth * depth) : 1;
     }
 
     /** Returns the cost rate of the latency of {@code head}, beyond {@link #BASE_RATE}. */

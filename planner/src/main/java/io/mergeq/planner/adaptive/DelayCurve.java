@@ -28,4 +28,7 @@ final class DelayCurve {
 
     /** The number of new dependents that are expected during one mean build duration. */
     double expectedArrivalCount;
+
+    /** The factor on the gains of the head's builds that save slots, not delay. It is below 1 only deep in a backlog. */
+    double backlogDiscount = 1;
 }

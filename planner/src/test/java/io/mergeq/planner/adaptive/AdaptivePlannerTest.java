@@ -76,6 +76,30 @@ class AdaptivePlannerTest {
     }
 
     @Test
+    void fundsTheFrontOfABacklogBeforeProbesAtItsTail() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 20);
+        IntStream.range(0, 200).forEach(index -> queue.submitChange("old" + index, "t" + index));
+        IntStream.range(0, 300).forEach(index -> queue.submitChange("new" + index, "busy"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING)).hasSize(20).noneMatch(build -> build.getKind() == PROBE);
+        assertThat(queue.getChange("old5").getRunningBuilds()).hasSize(1);
+    }
+
+    @Test
+    void fundsAnUrgentChangeBehindABacklog() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 20);
+        IntStream.range(0, 200).forEach(index -> queue.submitChange("c" + index, "busy"));
+        queue.submitChange("urgent", "other");
+        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("urgent").getRunningBuilds()).isNotEmpty();
+    }
+
+    @Test
     void preemptsForEveryBetterWaitingCandidateInOneRound() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 50);
         queue.submitChange(

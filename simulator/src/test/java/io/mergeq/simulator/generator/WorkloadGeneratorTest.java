@@ -68,6 +68,12 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void backlogSubmitsTwoHoursOfChangesAtOnce() {
+        assertThat(selectInterval(generateChanges(Profile.BACKLOG), 5400, 5544).size())
+                .isCloseTo(2400, withinPercentage(10));
+    }
+
+    @Test
     void driftRaisesDefectsAndMovesTheBusiestTarget() {
         List<WorkloadChange> changes = generateChanges(Profile.DRIFT);
         List<WorkloadChange> lastHour = selectInterval(changes, 18_000, 21_600);
