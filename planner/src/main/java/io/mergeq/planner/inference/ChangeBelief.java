@@ -51,9 +51,6 @@ public final class ChangeBelief {
     /** The build of the newest {@link BuildTree} that includes this change. */
     long latestTreeBuildId = -1;
 
-    /** Whether the probabilities have never been computed. */
-    boolean isNew = true;
-
     boolean hasFailedBuild;
     long mainlineIndex = Long.MAX_VALUE;
     double flakeProbability;

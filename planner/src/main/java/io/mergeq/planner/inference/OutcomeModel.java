@@ -181,7 +181,7 @@ public final class OutcomeModel {
         group.addFailure(head, group.failureMask == 0 ? flakeProbability : repeatProbability, candidates);
     }
 
-    /** Brings every belief up to date, and passes each recomputed one to {@code listener}, unless it is new. */
+    /** Brings every belief up to date, and passes each recomputed one to {@code listener}. */
     public void updateBeliefs(Consumer<ChangeBelief> listener) {
         continueUpdate(Long.MAX_VALUE, listener);
     }
@@ -197,10 +197,7 @@ public final class OutcomeModel {
             if (!belief.isResolved()) {
                 remaining -= 1 + belief.causes.size();
                 belief.recomputeProbabilities();
-                if (!belief.isNew) {
-                    listener.accept(belief);
-                }
-                belief.isNew = false;
+                listener.accept(belief);
             }
         }
         return staleBeliefs.isEmpty();
