@@ -15,7 +15,7 @@ Series = dict[str, list[tuple[float, float]]]
 CHECKOUT = Path(__file__).resolve().parent.parent
 PROFILES = "peak sparse fail-fast high-failure flaky flaky-targets many-targets opaque low-budget prerequisites".split()
 IRREGULAR_PROFILES = (
-    "bursts overload drift failure-waves long-stacks wide-changes flaky-periods variable-durations "
+    "bursts overload backlog drift failure-waves long-stacks wide-changes flaky-periods variable-durations "
     "multi-target-failures"
 ).split()
 POLICIES = ["oracle", "adaptive", "best-first", "single-path", "no-speculation"]
