@@ -170,7 +170,8 @@ more. The likely cause, not confirmed, is that a pool is a path, which any verdi
 
 One run of that prototype (one target, 200 an hour, budget 400, seed 15) never left a planning round. Each step of a belief update
 solved the failure groups again, which made the beliefs stale again. The policy shares that code, so groups are now solved at most
-50 times without new evidence. No input is known that shows this without the prototype, so it has no regression test.
+50 times without new evidence. `BeliefPropagationTest` reproduces it with random failures among 18 changes on one
+target, each of which passed alone: without the limit, 1 of its 30 seeds does not complete.
 
 ## Evaluation with ten seeds
 

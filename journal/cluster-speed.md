@@ -107,7 +107,7 @@ After a [fault test](real-process-faults.md), 8,000 pending changes drained at u
 | Probes among the cluster's new builds | 53% | 56% | 36% | 18% |
 
 Both land about 230 a minute at speedup 20, so the policy sets the rate: it spends 42% of those builds on probes. The fault
-test itself was not repeated.
+test itself was not repeated. The policy now [drains the front first](backlog-order.md).
 
 ## Saturation
 At 822b93d, 400 submissions a second are sustained and 800 are not. The bottleneck is the leader's state thread, 97% busy at 800: planning
