@@ -32,7 +32,7 @@ class Record:
     quorum_losses: list[Json] = field(default_factory=list)
     # start, end and isolated_nodes (those that kept running) of each interval in which a minority was unreachable.
     minority_outages: list[Json] = field(default_factory=list)
-    # node, start and end of each interval that begins with that node's upgrade and ends before the next upgrade.
+    # node, start and end of each interval that begins after that node's upgrade and ends before the next upgrade.
     upgrade_stages: list[Json] = field(default_factory=list)
     # start, end and exit_status of each `mergeq backup`.
     backups: list[Json] = field(default_factory=list)

@@ -26,12 +26,19 @@ def check_mainline(history: History) -> Cases:
 def check_pins(history: History) -> Cases:
     """Each interrupted attempt leaves a further pin until that expires. A change that fails at once needs none."""
     record = history.record
-    interrupted = {request["subject"] for request in history.select_requests("submit") if request["status"] in (0, 503)}
+    interrupted = {
+        request["subject"]
+        for request in history.select_requests("submit")
+        if request["response"].get("code") in ("no_response", "unavailable")
+    }
     for change, detail in record.changes.items():
         if "branch" not in detail:
             continue
         pins = set(record.pins.get(detail["branch"]["commit"], []))
-        has_failed_at_once = history.resolved[change]["time_s"] == history.accepted[change]["time_s"]
+        verdict = history.resolved[change]
+        has_failed_at_once = (
+            verdict["type"] == "change_failed" and verdict["time_s"] == history.accepted[change]["time_s"]
+        )
         if not has_failed_at_once or (pins and change not in interrupted):
             yield Promise.PINS, bool(pins - set(record.remaining_pins)), (change, pins)
 

@@ -44,7 +44,6 @@ def upgrade_cluster(context: Context, random: Random) -> None:
     faults = LEADER_FAULTS + (PUSH_FAULTS[:1] if context.record.mode == "git" else [])
     context.load_ended.wait(STAGE_S)
     for name in (*random.sample(coordinators, len(coordinators)), *WORKERS):
-        start = time.time()
         if name in WORKERS:
             with record_fault(context, "upgrade_worker", "workers"), record_outage(context, name):
                 upgrade_node(context, name)
@@ -52,6 +51,8 @@ def upgrade_cluster(context: Context, random: Random) -> None:
             with record_fault(context, "upgrade_coordinator", "coordinators"):
                 upgrade_node(context, name)
                 wait_for_coordinators(context)
+        start = time.time()
+        if name in coordinators:
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
             return
