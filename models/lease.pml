@@ -3,7 +3,8 @@
 // twice.
 //
 // Every message may be lost, repeated or delayed without limit. Time is unbounded, because timers are relative. Leaders
-// change any number of times, and a delayed opening heartbeat may reopen the session with another lease duration.
+// change any number of times, and a delayed opening heartbeat may reopen the session with another lease duration. Any
+// leader may be of an earlier release, which renews suspected sessions.
 //
 // check: pass -DBUILD_COUNT=2 -DGRANT_COUNT=1
 // check: pass -DBUILD_COUNT=1 -DGRANT_COUNT=2
@@ -15,6 +16,8 @@
 // check: fail -DGRANT_WITHOUT_QUORUM
 // check: fail -DFORGET_RELEASED_BUILDS
 // check: fail -DACCEPT_LATE_FIRST_GRANT
+// check: fail -DRENEW_WHILE_SUSPECTED
+// check: fail -DKEEP_TIMER_AFTER_EARLIER_RELEASE
 
 #ifndef BUILD_COUNT
 #define BUILD_COUNT 1
@@ -46,7 +49,13 @@ Ledger gateway; // The lagging replica of the coordinator that holds the worker'
 
 // The leader.
 byte silence, drift;
-bool expiring;
+bool expiring, earlier_release;
+// Whether the session has been suspected ever since a quorum confirmed the leader for the heartbeat.
+bool renewal_blocked;
+
+// The committed suspicion, and its age on the clock of the replica that applied it first.
+bool suspected;
+byte suspicion_age, suspicion_drift;
 
 // The age, on the worker's clock, of the heartbeat at each stage of a renewal.
 byte sent_age = MAX_AGE, confirmed_age = MAX_AGE, deposed_age = MAX_AGE, renewed_age = MAX_AGE;
@@ -64,14 +73,35 @@ inline apply_log() {
 
 inline restart_timer() { silence = 0; drift = 0 }
 
-inline close_session() { committed.lease = 0; committed.charged = 0; expiring = false; restart_timer() }
+inline restart_suspicion_timer() { suspicion_age = 0; suspicion_drift = 0 }
+
+inline end_suspicion() { suspected = false; renewal_blocked = false; restart_suspicion_timer() }
+
+inline count_suspicion() {
+  suspicion_age = (suspected && suspicion_age < committed.lease + MARGIN -> suspicion_age + 1 : suspicion_age)
+}
+
+// The former leader may still answer a renewal for which it was confirmed.
+inline elect_leader(is_earlier_release) {
+  deposed_age = (renewal_blocked -> MAX_AGE : confirmed_age);
+  confirmed_age = MAX_AGE; renewal_blocked = false; expiring = false; restart_timer();
+#ifndef KEEP_TIMER_AFTER_EARLIER_RELEASE
+  if
+  :: earlier_release -> restart_suspicion_timer()
+  :: else
+  fi;
+#endif
+  earlier_release = is_earlier_release
+}
+
+inline close_session() { committed.lease = 0; committed.charged = 0; expiring = false; restart_timer(); end_suspicion() }
 
 inline end_session() { ended = true; opening_age = 0; remaining = 0; reported = reported | running; running = 0 }
 
 inline count_silence() { silence = (committed.lease > 0 && silence < LONG_LEASE + MARGIN -> silence + 1 : silence) }
 
 inline advance_time() {
-  count_silence();
+  count_silence(); count_suspicion();
   INCREMENT_AGE(sent_age); INCREMENT_AGE(confirmed_age); INCREMENT_AGE(deposed_age); INCREMENT_AGE(renewed_age);
 #ifndef LEASE_FROM_RECEIPT
   for (grant_index : 0 .. GRANT_COUNT - 1) {
@@ -92,7 +122,12 @@ inline advance_time() {
 #else
 #define EXPIRY_TICKS (committed.lease + MARGIN)
 #endif
-#define IS_RENEWABLE (committed.lease > 0 && !expiring)
+#ifdef RENEW_WHILE_SUSPECTED
+#define IS_BLOCKED false
+#else
+#define IS_BLOCKED (suspected && !earlier_release)
+#endif
+#define IS_RENEWABLE (committed.lease > 0 && !expiring && !renewal_blocked)
 
 active proctype Session() {
 end:
@@ -105,15 +140,19 @@ end:
   :: d_step { committed.lease == 0 -> committed.lease = LONG_LEASE }
   :: d_step { apply_log() }
   // The gateway passes its read barrier, and a quorum confirms the leader.
-  :: d_step { sent_age < MAX_AGE -> apply_log(); confirmed_age = sent_age }
+  :: d_step { sent_age < MAX_AGE -> apply_log(); confirmed_age = sent_age; renewal_blocked = IS_BLOCKED }
   :: d_step { confirmed_age < MAX_AGE && IS_RENEWABLE -> renewed_age = confirmed_age; restart_timer() }
-  // An election. The former leader may still answer a renewal for which it was confirmed.
-  :: d_step { deposed_age = confirmed_age; confirmed_age = MAX_AGE; expiring = false; restart_timer() }
+  :: d_step { elect_leader(false) }
+  :: d_step { elect_leader(true) }
   :: d_step { deposed_age < MAX_AGE -> renewed_age = deposed_age }
 #ifdef GRANT_WITHOUT_QUORUM
   :: d_step { deposed_age = sent_age }
 #endif
   :: d_step { committed.lease > 0 && silence >= EXPIRY_TICKS -> expiring = true }
+  :: d_step { committed.lease > 0 -> suspected = true }
+  :: d_step { suspected -> end_suspicion() }
+  :: d_step { suspected && suspicion_drift < MAX_DRIFT -> suspicion_drift++; count_suspicion() }
+  :: d_step { suspected && !earlier_release && suspicion_age >= EXPIRY_TICKS -> expiring = true }
   :: d_step { expiring || ended -> close_session() }
   :: assert((running & ~committed.charged) == 0)
   od

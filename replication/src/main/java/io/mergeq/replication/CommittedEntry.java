@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry that a quorum has on disk.
  *
- * @param index increases strictly, with gaps where Raft appended entries of its own
+ * @param index increases strictly. It skips one entry of Raft's own for each term, which commits before that term's leader starts
  * @param context what {@link ReplicatedLog#propose} was given; null on other nodes, during replay, and if the proposal
  *     has already failed with an unknown outcome
  */

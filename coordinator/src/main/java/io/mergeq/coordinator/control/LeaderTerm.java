@@ -42,6 +42,7 @@ final class LeaderTerm implements LeaderService {
                 settings,
                 replica.getStore().getView().getLedger(),
                 () -> log.confirmLeadership(term),
+                session -> replica.getSuspicionTimers().getSuspectedDurationMs(session, term),
                 commands);
     }
 
@@ -66,7 +67,7 @@ final class LeaderTerm implements LeaderService {
 
     @Override
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
-        return log.confirmLeadership(term).thenApplyAsync(unused -> grantLeases(sessions), loop);
+        return log.confirmLeadership(term).thenComposeAsync(unused -> grantLeases(sessions), loop);
     }
 
     /** Moves a round from the planner's loop to the state thread, whose batcher splits it into entries. */
@@ -85,7 +86,7 @@ final class LeaderTerm implements LeaderService {
                 : command;
     }
 
-    private RenewalResult grantLeases(List<SessionId> sessions) {
+    private CompletableFuture<RenewalResult> grantLeases(List<SessionId> sessions) {
         if (stopped) {
             throw new ServiceUnavailableException(
                     ServiceUnavailableException.Reason.UNAVAILABLE, "term " + term + " has ended");
@@ -95,7 +96,8 @@ final class LeaderTerm implements LeaderService {
 
     private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<Command> batch) {
         Proposal proposal = new Proposal(new CompletableFuture<>());
-        byte[] entry = LogEntryCodec.encodeEntry(new LogEntry(clock.getNowMs(), batch));
+        byte[] entry =
+                LogEntryCodec.encodeEntry(new LogEntry(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true));
         return log.propose(term, entry, proposal).thenCompose(index -> proposal.results());
     }
 

@@ -7,6 +7,7 @@ import io.mergeq.core.SlotLedger;
 import io.mergeq.core.WorkerSession;
 import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence is counted in ticks, which are at least {@link #TICK_MS} apart. A tick counts only if a quorum has confirmed
  * the leader since the last counted one, so neither a pause of the leader nor a loss of quorum counts against a worker.
+ * A suspected session also expires by its {@linkplain SuspicionTimers timer}, which may have started in an earlier term.
  */
 final class LeaseManager {
     static final long TICK_MS = 250;
@@ -39,8 +43,9 @@ final class LeaseManager {
     private final ControlSettings settings;
     private final SlotLedger ledger;
     private final Supplier<CompletableFuture<Void>> leadershipCheck;
+    private final ToLongFunction<WorkerSession> suspectedDurationMs;
     private final CommandExecutor commands;
-    /** The tick of each session's last renewal, oldest first. A session leaves this map when its expiry is decided. */
+    /** The tick of each session's last renewal. A session leaves this map when its expiry is decided. */
     private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
 
     /** The queue's time at each open session's last renewal in this term. */
@@ -59,12 +64,14 @@ final class LeaseManager {
             ControlSettings settings,
             SlotLedger ledger,
             Supplier<CompletableFuture<Void>> leadershipCheck,
+            ToLongFunction<WorkerSession> suspectedDurationMs,
             CommandExecutor commands) {
         this.loop = loop;
         this.clock = clock;
         this.settings = settings;
         this.ledger = ledger;
         this.leadershipCheck = leadershipCheck;
+        this.suspectedDurationMs = suspectedDurationMs;
         this.commands = commands;
         ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
     }
@@ -80,15 +87,16 @@ final class LeaseManager {
         }
     }
 
-    /** Renews {@code sessions}. The caller must have confirmed leadership after it received their heartbeats. */
-    RenewalResult grantLeases(List<SessionId> sessions) {
-        Set<SessionId> endedSessions = new HashSet<>();
+    /**
+     * Renews {@code sessions}. The caller must have confirmed leadership after it received their heartbeats. The result waits
+     * until the end of each one's suspicion has committed, on which {@link SuspicionTimers} relies.
+     */
+    CompletableFuture<RenewalResult> grantLeases(List<SessionId> sessions) {
+        List<CompletableFuture<?>> commits = new ArrayList<>();
         for (SessionId id : sessions) {
-            if (renewalTicks.remove(id) == null) {
-                endedSessions.add(id);
+            if (renewalTicks.replace(id, tickCount) == null) {
                 continue;
             }
-            renewalTicks.put(id, tickCount);
             renewalTimesMs.put(id, clock.getNowMs());
             WorkerSession session = getSession(id);
             if (duplicateNames.recordRenewal(session)) {
@@ -97,10 +105,14 @@ final class LeaseManager {
                         session.workerName());
             }
             if (session.suspected()) {
-                proposeCommand(id, new Command.SetSessionSuspected(id, false));
+                LOGGER.info("Ending the suspicion of session {}", id);
+                commits.add(commands.executeCommand(new Command.SetSessionSuspected(id, false)));
             }
         }
-        return new RenewalResult(endedSessions);
+        return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> new RenewalResult(sessions.stream()
+                        .filter(id -> !renewalTicks.containsKey(id))
+                        .collect(Collectors.toSet())));
     }
 
     /** Returns the command that closes session {@code id}. One that never renewed in this term was silent throughout. */
@@ -124,11 +136,11 @@ final class LeaseManager {
             SessionId id = entry.getKey();
             // The renewal may have arrived just before the tick that followed it.
             long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
-            if (silenceMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
+            long leaseAgeMs = Math.max(silenceMs, suspectedDurationMs.applyAsLong(getSession(id)));
+            if (leaseAgeMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
                 expiredSessions.add(id);
-            } else if (silenceMs < settings.suspicionTimeoutMs()) {
-                break;
-            } else if (!getSession(id).suspected()) {
+            } else if (silenceMs >= settings.suspicionTimeoutMs()
+                    && !getSession(id).suspected()) {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));
             }
         }
@@ -142,7 +154,7 @@ final class LeaseManager {
         return Objects.requireNonNull(ledger.findSession(id));
     }
 
-    /** Proposes one command per session at a time. A later tick or renewal repeats one that is skipped or fails. */
+    /** Proposes one command per session at a time. A later tick repeats one that is skipped or fails. */
     private void proposeCommand(SessionId id, Command command) {
         if (sessionsWithProposal.add(id)) {
             LOGGER.info("Proposing {}", command);

@@ -32,6 +32,7 @@ public final class QueueReplica {
     private final QueueStore store;
     private final QueueClock clock;
     private final PlannerReplica planner;
+    private final SuspicionTimers suspicionTimers;
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
@@ -41,6 +42,7 @@ public final class QueueReplica {
             EventLoop loop, EventLoop plannerLoop, InstantSource wallClock, QueueStore store, Policy policy) {
         this.store = store;
         this.clock = new QueueClock(loop, wallClock);
+        this.suspicionTimers = new SuspicionTimers(loop);
         this.planner = new PlannerReplica(plannerLoop, store, policy);
     }
 
@@ -48,6 +50,7 @@ public final class QueueReplica {
         for (CommittedEntry<Proposal> committed : entries) {
             LogEntry entry = LogEntryCodec.decodeEntry(committed.data().toByteArray());
             clock.observeTime(entry.timeMs());
+            suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
             planner.applyEntry(entry, committed.data().size());
             Proposal proposal = committed.context();
@@ -64,6 +67,7 @@ public final class QueueReplica {
     public void loadSnapshot(Path directory) {
         store.loadSnapshot(directory);
         clock.observeTime(store.getView().getTimeMs());
+        suspicionTimers.restartTimers();
         planner.copyStore();
         listener.observeHistoryGrowth();
     }
@@ -101,11 +105,16 @@ public final class QueueReplica {
         return clock;
     }
 
+    SuspicionTimers getSuspicionTimers() {
+        return suspicionTimers;
+    }
+
     PlannerReplica getPlanner() {
         return planner;
     }
 
     private void observeTransition(Transition transition) {
+        transition.events().forEach(suspicionTimers::observeEvent);
         transition.events().forEach(listener::observeEvent);
     }
 }

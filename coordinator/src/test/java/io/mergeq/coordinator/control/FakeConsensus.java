@@ -29,6 +29,9 @@ final class FakeConsensus {
     private String leaderId;
     private long term;
 
+    /** While set, a quorum confirms the leader but commits nothing. */
+    boolean failsProposals;
+
     FakeConsensus(EventLoop loop) {
         this.loop = loop;
     }
@@ -79,8 +82,9 @@ final class FakeConsensus {
                 return CompletableFuture.failedFuture(
                         new ReplicationException(ReplicationException.Reason.ENTRY_TOO_LARGE, data.length + " bytes"));
             }
-            return confirmLeadership(expectedTerm).thenApply(unused -> {
-                long index = entries.size();
+            return contactQuorum(() -> expectedTerm == term && !failsProposals).thenApply(unused -> {
+                // Each term starts with an entry of Raft's own.
+                long index = entries.size() + term;
                 entries.add(
                         new StoredEntry(nodeId, new CommittedEntry<>(index, term, ByteString.copyFrom(data), context)));
                 nodes.values().forEach(NodeLog::applyCommittedEntries);

@@ -31,6 +31,41 @@ class LeaseProtocolTest {
     }
 
     @Test
+    void repeatedElectionsDoNotPostponeTheExpiryOfASuspectedSession() {
+        startLongBuild("a").lossProbability = 1;
+
+        for (String nodeId : List.of("b", "c", "a", "b")) {
+            cluster.loop.advanceTime(15_000);
+            cluster.consensus.electLeader(nodeId);
+        }
+
+        cluster.loop.advanceTime(14_000);
+        assertThat(cluster.getLedger().getChargedBuilds()).hasSize(1);
+        cluster.loop.advanceTime(2_000);
+        assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
+    }
+
+    @Test
+    void suspectedSessionIsRenewedOnlyAfterTheEndOfItsSuspicionCommits() {
+        startLongBuild("a").lossProbability = 1;
+        cluster.loop.advanceTime(15_000);
+        PeerService leader = cluster.controllers.get("a").getPeerService();
+        var sessions = List.of(cluster.getLedger().getSessions().get(0).id());
+
+        cluster.consensus.failsProposals = true;
+        var uncommittedRenewal = leader.renewLeases(sessions);
+        cluster.loop.advanceTime(100);
+        assertThat(uncommittedRenewal).isCompletedExceptionally();
+
+        cluster.consensus.failsProposals = false;
+        var renewal = leader.renewLeases(sessions);
+        cluster.loop.advanceTime(100);
+        assertThat(renewal)
+                .isCompletedWithValueMatching(result -> result.endedSessions().isEmpty());
+        assertThat(cluster.getLedger().getSessions().get(0).suspected()).isFalse();
+    }
+
+    @Test
     void suspectedWorkerThatReturnsGetsBuildsAgain() {
         VirtualWorker worker = startLongBuild("b");
         worker.lossProbability = 1;

@@ -148,7 +148,8 @@ final class SimulatedLog implements ReplicatedLog<Proposal> {
         List<CommittedEntry<Proposal>> batch = new ArrayList<>();
         for (; appliedCount < committedCount; appliedCount++) {
             Consensus.Entry entry = consensus.committedEntries.get(appliedCount);
-            long index = appliedCount + 1L;
+            // Each term starts with an entry of Raft's own.
+            long index = appliedCount + 1L + entry.term().number();
             boolean isProposer = isLeaderIn(entry.term().number());
             batch.add(new CommittedEntry<>(
                     index, entry.term().number(), entry.data(), isProposer ? entry.context() : null));

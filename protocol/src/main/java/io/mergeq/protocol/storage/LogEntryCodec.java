@@ -5,7 +5,9 @@ public final class LogEntryCodec {
     private LogEntryCodec() {}
 
     public static byte[] encodeEntry(LogEntry entry) {
-        var message = LogProto.LogEntry.newBuilder().setTimeMs(entry.timeMs());
+        var message = LogProto.LogEntry.newBuilder()
+                .setTimeMs(entry.timeMs())
+                .setSuspicionBlocksRenewal(entry.suspicionBlocksRenewal());
         entry.commands().forEach(command -> message.addCommands(CommandCodec.encodeCommand(command)));
         return Envelope.wrapMessage(message.build());
     }
@@ -17,6 +19,7 @@ public final class LogEntryCodec {
                 message.getTimeMs(),
                 message.getCommandsList().stream()
                         .map(CommandCodec::decodeCommand)
-                        .toList());
+                        .toList(),
+                message.getSuspicionBlocksRenewal());
     }
 }

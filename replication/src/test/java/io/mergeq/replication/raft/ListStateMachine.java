@@ -19,6 +19,7 @@ final class ListStateMachine implements LogStateMachine<String> {
     final List<String> contexts = Collections.synchronizedList(new ArrayList<>());
     final List<Integer> valueCountsAtReadiness = Collections.synchronizedList(new ArrayList<>());
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
+    volatile CommittedEntry<String> lastEntry;
     volatile long leaderTerm;
     volatile Throwable fatalError;
 
@@ -42,6 +43,7 @@ final class ListStateMachine implements LogStateMachine<String> {
                 throw new IllegalStateException(value);
             }
             values.add(value);
+            lastEntry = entry;
             if (entry.context() != null) {
                 contexts.add(entry.context());
             }

@@ -56,6 +56,23 @@ class RestartTest extends ClusterFixture {
     }
 
     @Test
+    void indexSkipsOneEntryForEachTerm() throws IOException {
+        TestNode node = startCluster(1);
+        cluster.commitValues(1);
+        long firstIndex = node.state().lastEntry.index();
+        int termCount = 2;
+        for (int restart = 0; restart < termCount; restart++) {
+            cluster.stopAllNodes();
+            cluster.startAllNodes();
+            node = cluster.waitForLeader();
+        }
+
+        cluster.commitValues(1);
+
+        assertThat(node.state().lastEntry.index()).isEqualTo(firstIndex + termCount + 1);
+    }
+
+    @Test
     void rolledBackNodeWaitsForTheOnlyHolderOfCommittedEntries() throws IOException {
         commitThenRollBackFollower();
         cluster.stopNode(holderId);
