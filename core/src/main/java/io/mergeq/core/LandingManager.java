@@ -31,13 +31,13 @@ final class LandingManager {
 
     void applyCommand(MainlineCommand command) throws CommandRejectedException {
         if (command instanceof MainlineCommand.UpdateMainline update) {
-            updateMainline(update.update(), update.expectedSequence());
+            updateMainline(update);
         } else if (command instanceof MainlineCommand.BeginLanding begin) {
             beginLanding(begin.intent());
         } else if (command instanceof MainlineCommand.CompleteLanding complete) {
             LandingIntent intent = closeIntent(complete.intentId());
             mainline.commit = intent.getTipCommit();
-            intent.members().forEach(this::landChange);
+            intent.members().forEach(member -> landChange(member, /* withoutBuild= */ false));
         } else if (command instanceof MainlineCommand.AbandonLanding abandon) {
             closeIntent(abandon.intentId());
             state.events.add(new MainlineEvent.LandingAbandoned(abandon.intentId(), abandon.reason()));
@@ -76,10 +76,10 @@ final class LandingManager {
         return intent;
     }
 
-    private void landChange(LandingIntent.Member member) {
+    private void landChange(LandingIntent.Member member, boolean withoutBuild) {
         PendingChange change = state.findUndecidedChange(member.change());
         if (change != null && change.pendingParent == null && !holds.hasHeldParent(change)) {
-            Build pass = VerdictRules.findEligiblePass(change);
+            Build pass = withoutBuild ? null : VerdictRules.findEligiblePass(change);
             if (!mainline.isVerified()) {
                 mainline.modifiedTargets.addAll(change.getSpec().targets());
             }
@@ -101,16 +101,17 @@ final class LandingManager {
         verdicts.resolveChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));
     }
 
-    private void updateMainline(MainlineUpdate update, long expectedSequence) throws CommandRejectedException {
+    private void updateMainline(MainlineCommand.UpdateMainline command) throws CommandRejectedException {
+        MainlineUpdate update = command.update();
         String oldCommit = update.oldCommit();
         requireIdleMainline(oldCommit);
-        if (oldCommit != null && expectedSequence != state.nextSequence) {
+        if (oldCommit != null && command.expectedSequence() != state.nextSequence) {
             throw new CommandRejectedException(
                     Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of " + update.commit());
         }
         mainline.commit = update.commit();
         state.events.add(new MainlineEvent.MainlineUpdated(update));
-        update.landedChanges().forEach(this::landChange);
+        update.landedChanges().forEach(member -> landChange(member, command.landsWithoutBuild()));
         checker.recordDirectPush(update.targets());
 
         TargetSet affectedTargets = TargetSet.of(update.targets());

@@ -8,8 +8,16 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
      * Records a new tip. After the first one, changes land only through intents.
      *
      * @param expectedSequence {@link QueueView#getNextSequence} when the changes that {@code update} covers were read
+     * @param landsWithoutBuild whether the verdicts of the update's landed changes name no build. Earlier releases named any
+     *     passed build, although it may have tested another tree, and their commands keep that effect
      */
-    record UpdateMainline(MainlineUpdate update, long expectedSequence) implements MainlineCommand {}
+    record UpdateMainline(MainlineUpdate update, long expectedSequence, boolean landsWithoutBuild)
+            implements MainlineCommand {
+        /** Creates the command of an earlier release. */
+        public UpdateMainline(MainlineUpdate update, long expectedSequence) {
+            this(update, expectedSequence, false);
+        }
+    }
 
     /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
     record BeginLanding(LandingIntent intent) implements MainlineCommand {}

@@ -62,7 +62,8 @@ final class MainlineRecorder {
     }
 
     private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {
-        boolean accepted = queue.executeCommand(new MainlineCommand.UpdateMainline(update, expectedSequence));
+        boolean accepted = queue.executeCommand(
+                new MainlineCommand.UpdateMainline(update, expectedSequence, /* landsWithoutBuild= */ true));
         if (accepted) {
             LOGGER.info("The mainline {} {}", update.rewritten() ? "was rewritten to" : "is at", update.commit());
             inspectedCommit = update.commit();

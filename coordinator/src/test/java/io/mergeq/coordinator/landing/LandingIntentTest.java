@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.BuildId;
 import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.FinalState;
@@ -169,6 +170,7 @@ class LandingIntentTest {
                 .finishIntent(laterIntent, state.changes().subList(0, 1));
         queue.runLander();
         queue.assertLanded("a");
+        assertThat(((Verdict.Landed) queue.getVerdict("a")).build()).isEqualTo(BuildId.UNKNOWN);
 
         queue.runBuilds("b");
         queue.runLander();

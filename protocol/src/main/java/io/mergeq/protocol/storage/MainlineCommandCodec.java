@@ -14,7 +14,8 @@ final class MainlineCommandCodec {
         if (command instanceof MainlineCommand.UpdateMainline update) {
             message.getUpdateMainlineBuilder()
                     .setUpdate(MainlineCodec.encodeUpdate(update.update()))
-                    .setExpectedSequence(update.expectedSequence());
+                    .setExpectedSequence(update.expectedSequence())
+                    .setLandsWithoutBuild(update.landsWithoutBuild());
         } else if (command instanceof MainlineCommand.BeginLanding begin) {
             message.setBeginLanding(MainlineCodec.encodeIntent(begin.intent()));
         } else if (command instanceof MainlineCommand.CompleteLanding complete) {
@@ -43,7 +44,9 @@ final class MainlineCommandCodec {
             case UPDATE_MAINLINE -> {
                 var update = message.getUpdateMainline();
                 yield new MainlineCommand.UpdateMainline(
-                        MainlineCodec.decodeUpdate(update.getUpdate()), update.getExpectedSequence());
+                        MainlineCodec.decodeUpdate(update.getUpdate()),
+                        update.getExpectedSequence(),
+                        update.getLandsWithoutBuild());
             }
             case BEGIN_LANDING ->
                 new MainlineCommand.BeginLanding(MainlineCodec.decodeIntent(message.getBeginLanding()));
