@@ -82,6 +82,32 @@ class FaultScenarioTest {
     }
 
     @Test
+    void grantThatIsReadAfterAPauseDoesNotOutlastTheSlot() {
+        // The heartbeats are spread over their interval, so that some grants are in flight at any time.
+        for (int index = 0; index < 25; index++) {
+            cluster.addWorker(1);
+            submitChange(new ChangeId("long-" + index), 1_000);
+            environment.advanceTime(20);
+        }
+        environment.advanceTime(3_000);
+        SlotLedger ledger = cluster.monitor.getCommittedView().getLedger();
+        assertThat(observed.runningExecutions).hasSameSizeAs(cluster.workers);
+
+        for (WorkerSession session : ledger.getSessions()) {
+            cluster.workers.stream()
+                    .map(WorkerHost::getProcess)
+                    .filter(process -> process.hostName.equals(session.workerName()))
+                    .forEach(process -> process.pause(session.leaseMs() * 3 / 4));
+        }
+        environment.advanceTime(500);
+        faults.blockLinks(
+                200_000, (source, destination) -> source instanceof WorkerHost || destination instanceof WorkerHost);
+        environment.advanceTime(120_000);
+
+        assertThat(ledger.getChargedBuilds()).isEmpty();
+    }
+
+    @Test
     void closedSessionIsNotReopened() {
         WorkerHost worker = cluster.addWorker(1);
         environment.advanceTime(2_000);
