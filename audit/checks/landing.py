@@ -4,10 +4,12 @@ from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
 from audit.record import Json
 
+NO_BUILD = "b0"
+
 
 def is_reconciled(history: History, landing: Json) -> bool:
     """The restore discarded such a landing's build, so check_restored_landings checks it."""
-    return landing["change"] in history.reconciled_changes and "build" not in landing
+    return landing["change"] in history.reconciled_changes and landing["build"] == NO_BUILD
 
 
 def is_supported_by_build(history: History, landing: Json) -> bool:

@@ -7,12 +7,12 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from audit.driver.cluster import WORKERS
+from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.context import Context
-from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, wait_for_coordinators
+from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, pause_leader, wait_for_coordinators
 from audit.driver.polling import wait_until
 from audit.driver.tasks import inject_each_fault, record_fault
-from audit.driver.worker_faults import record_outage
+from audit.driver.worker_faults import record_outage, stall_builds
 
 RELEASED_COMMIT = "de8b791"
 STAGE_S = 15
@@ -34,6 +34,18 @@ def upgrade_node(context: Context, name: str) -> None:
     context.cluster.start_nodes(name)
 
 
+def pause_worker_across_elections(context: Context, random: Random) -> None:
+    """Leaders of different versions suspect one session, renew it, suspect it again and let it expire."""
+    name = random.choice(WORKERS)
+    for remaining_pause_s in (0, PAST_LEASE_S):
+        with stall_builds(context, name), record_outage(context, name):
+            context.cluster.signal_nodes(signal.SIGSTOP, name)
+            time.sleep(context.record.settings["suspicion_timeout"] + 1.5)
+            pause_leader(context, wait_for_coordinators(context))
+            time.sleep(remaining_pause_s)
+            context.cluster.signal_nodes(signal.SIGCONT, name)
+
+
 def has_landed_since(context: Context, start: float) -> bool:
     events = [delivery["event"] for delivery in context.record.deliveries["stream"]]
     return any(event["type"] == "change_landed" and event["time_s"] > start for event in events)
@@ -41,7 +53,7 @@ def has_landed_since(context: Context, start: float) -> bool:
 
 def upgrade_cluster(context: Context, random: Random) -> None:
     coordinators = context.cluster.coordinators
-    faults = LEADER_FAULTS + (PUSH_FAULTS[:1] if context.record.mode == "git" else [])
+    faults = [*LEADER_FAULTS, pause_worker_across_elections, *(PUSH_FAULTS[:1] if context.record.mode == "git" else [])]
     context.load_ended.wait(STAGE_S)
     for name in (*random.sample(coordinators, len(coordinators)), *WORKERS):
         if name in WORKERS:

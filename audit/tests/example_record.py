@@ -152,7 +152,7 @@ def create_restored_record() -> Record:
         *(event for event in record.event_logs[0] if event["time_s"] < 17),
         *(create_event(71, "build_finished", build=build, result="cancelled") for build, *_ in BUILDS),
         create_event(72, "session_opened", session="new", worker="v"),
-        create_event(73, "change_landed", change="a", mainline_index=0),
+        create_event(73, "change_landed", change="a", build="b0", mainline_index=0),
         create_event(83, "build_funded", build="b100", **funding),
         create_event(84, "build_finished", build="b100", result="lost"),
         *(create_event(90, "change_cancelled", change=name) for name in "bc"),
