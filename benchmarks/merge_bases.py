@@ -30,13 +30,16 @@ def create_remote(remote: Path, commit_count: int, topic_count: int, seed: int) 
         )
 
     fork_indexes = set(generator.sample(range(1, commit_count), topic_count))
-    commits = [format_commit("main", "README"), format_commit("parent", "parent", "from refs/heads/main\n")]
+    commits = [format_commit("main", "README")]
+    topics = []
     for index in range(1, commit_count):
         commits.append(format_commit("main", f"m{generator.randrange(50)}/f{int(generator.paretovariate(1))}"))
         if index in fork_indexes:
-            topic = f"topic{index}"
-            commits.append(format_commit(topic, topic, "from refs/heads/main\n"))
-            commits += [format_commit(branch, topic, f"merge refs/heads/{topic}\n") for branch in ("main", "parent")]
+            topics.append(f"topic{index}")
+            commits.append(format_commit(topics[-1], topics[-1], "from refs/heads/main\n"))
+    commits.append(format_commit("parent", "parent", f"from refs/heads/{topics[-1]}\n"))
+    for topic in generator.sample(topics, topic_count):
+        commits += [format_commit(branch, topic, f"merge refs/heads/{topic}\n") for branch in ("main", "parent")]
     commits.append(format_commit("child", "child", "from refs/heads/parent\n"))
     commits.append(format_commit("warmup", "warmup", "from refs/heads/main\n"))
     run_command("git", "init", "--quiet", "--bare", "--initial-branch=main", remote)
