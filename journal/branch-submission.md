@@ -19,6 +19,17 @@ only left out of the message.
 
 Recognizing an amended parent by author, time and subject was rejected: a wrong match would silently drop content.
 
+## A parent that is submitted after its child
+
+The child already holds the parent's commits. The parent's author expects them to land, and they do if the child lands.
+
+| Option | Result |
+| --- | --- |
+| Return the child's id | The parent's author would wait for, or cancel, another change. A defect of the child would look like theirs |
+| Queue the parent behind the child | It is then empty, or it conflicts, or it restores a file that the child deleted |
+| Split the child | It replaces an accepted change, perhaps another user's, and discards its builds |
+| Keep `empty_diff`; name the child, the order and the remedy | Chosen. `BranchStackTest` follows the remedy |
+
 ## Pins
 
 With one pin per change id, cleanup could delete the pin of a retry that is about to be accepted. Each attempt therefore has

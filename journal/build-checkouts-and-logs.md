@@ -16,6 +16,18 @@ consecutive, not alternated.
 `git worktree` would show the mirror's URL to the build. An index that the build can edit would carry a `skip-worktree` bit,
 and so a wrong file, into the next build. The worker therefore keeps its own git directory, and gives each build a copy.
 
+A later reading found three ways in which a build could affect the next one. Each has a test in `CommandBuildExecutorTest`.
+
+| Fault | Fix |
+| --- | --- |
+| `checkout` does not rewrite an unchanged file whose attributes changed. A change that sets `eol=crlf` was built without its effect, or left it to later builds | A new checkout if any `.gitattributes` differs |
+| `git clean -ffdx` keeps a `.git` inside a tracked directory | One `find` before the clean. On 200,000 files it takes 0.22, 0.24 and 0.23 s, as long as the clean |
+| A tracked directory stayed read-only | The same `find` |
+
+The same reading found that the result could continue the log's last line, and that without protocol version 2 a commit that the
+remote lacks counted as an outage, for ever. Both are fixed. One weakness remains: a worker that is paused for over 30 s and resumes
+after a build's cancellation or timeout may report it as lost, because it counts the pause against the watchdog's response.
+
 ## An unavailable remote
 
 Reporting a fetch error as lost would fail changes: builds that already run keep completing during an outage, which makes each

@@ -50,3 +50,19 @@ coordinator after 2 s. The default timeout is 10 s.
 
 Commit e3ada31 gave that case 180 s more without faults. It was reverted, because it made the liveness check weaker. A replacement
 that is as strict needs a fault schedule that leaves an endless change two whole builds within the original 180 s.
+
+| Replacement | Result |
+| --- | --- |
+| A shorter build timeout, or a longer suspicion timeout | Not built: it changes the workload or the timing |
+| One worker that never gets a fault | Not built: the queue need not choose it, and its other builds would be exempt throughout |
+| While the limit runs for an endless change, move the faults of its oldest build's worker to the next worker | Not enough: in 24 coordinator faults that worker was suspected 3 times, which cancels its builds |
+| Also reset that worker's connections to a paused coordinator | Chosen: no suspicion in 23 coordinator faults (`FaultScheduleIT`, lengthened to 70 faults) |
+
+The random draws are the same, so no fault is dropped or delayed. The schedule is narrower in one respect: that build is not hit
+while its verdict is awaited. Protection follows a poll of the client, so a build can still be lost in the first seconds.
+With 300 branches on the code of de8b791, every run passed:
+
+| Schedule | Seed | Faults | Duration, s | Longest wait for an endless change, s |
+| --- | --- | --- | --- | --- |
+| Old | 1 | 53 | 179 | 46 |
+| New | 1, 2, 3, 4 | 54, 61, 69, 69 | 176, 235, 263, 237 | 17, 32, 0, 58 |

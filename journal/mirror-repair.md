@@ -38,6 +38,8 @@ Checkouts are written again by each new process, which reads no more bytes than 
 - `git fsck` ran under the lock that excludes fetches. A false report, such as a damaged local remote, would have stopped landing
   for as long as it ran. It now runs in the background, on a list of commits that is taken before it starts.
 - The pattern for damage would have matched a missing branch with `corrupt` in its name.
+- A truncated commit graph was never repaired while the node ran: each command printed an error, and the check found nothing.
+  A test found this when clones began to write a graph. The scan now verifies the graph's checksum.
 
 ## Not covered
 

@@ -55,10 +55,15 @@ could undo the earlier change's later commits, so it still fails at once.
   took a pin from 1.08 to 0.56 s.
 - An SSH connection took 0.3 s, and 0.02 s with `ControlMaster`. mergeq does not set it, which would override the user's SSH command.
 - Each conflict ends a push, because a change fails only after the other one has landed. Those 88 changes needed no new build.
-- A branch with 53 merge bases took 21 s to submit, of which git's merge takes 5 s. Each base also cost one `git log`, which is now
-  skipped unless a related change has landed; I did not time it again.
+- A branch with 53 merge bases took 21 s to submit. [That is now faster](branch-submission.md#many-merge-bases).
 - Two branches with 100,000 commits of their own were fetched for 45 s before they were refused.
-- No hosted service and no TLS was tried.
+- No hosted service was tried.
+
+## HTTPS and `.netrc`
+
+A cluster landed changes over HTTPS on loopback, with a password in the URL and `http.sslCAInfo` in the account's configuration.
+Nothing had to be fixed. `HttpsRemoteTest` shows that an unknown authority is refused, and that an entry in `~/.netrc` takes
+precedence, as documented: curl uses it before git asks a helper. If the server refuses that entry, git uses the URL's credentials.
 
 ## A token as the user name
 
