@@ -18,6 +18,9 @@ A command is idle while the I/O counters and memory sizes of its processes are c
 counters omit `recv`, which curl uses, but `git-remote-http` either writes what it receives to a pipe or, for the list of refs,
 keeps it in memory. A command that ends within 0.5 s is never sampled.
 
+The first version compared all of `/proc/PID/io`, and found no HTTPS stall with git 2.56.0 and curl 8.23. That curl reads an empty
+`eventfd` 20 times a second, which increases `syscr`. Only byte counts are compared now.
+
 ## Assumptions
 
 | Assumption | Source: git 2.39.5, OpenSSH 9.2 |

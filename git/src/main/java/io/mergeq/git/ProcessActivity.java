@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The resources that a process tree has used so far, as proc(5) reports them.
@@ -14,6 +15,9 @@ import java.util.List;
 record ProcessActivity(String counters, Duration cpuTime) {
     /** A process that only polls its socket can gain one 10 ms tick of user time and one of system time between samples. */
     private static final Duration MAX_IDLE_CPU_TIME = Duration.ofMillis(20);
+
+    /** These counts include failed calls, and an idle curl 8 keeps reading an empty descriptor. */
+    private static final Pattern SYSTEM_CALL_COUNT = Pattern.compile("sysc[rw]: \\d+");
 
     static ProcessActivity readActivity(List<ProcessHandle> processes) {
         StringBuilder counters = new StringBuilder();
@@ -35,7 +39,10 @@ record ProcessActivity(String counters, Duration cpuTime) {
     private static String readCounters(ProcessHandle process) {
         Path directory = Path.of("/proc", Long.toString(process.pid()));
         try {
-            return Files.readString(directory.resolve("io")) + Files.readString(directory.resolve("statm"));
+            String byteCounts = SYSTEM_CALL_COUNT
+                    .matcher(Files.readString(directory.resolve("io")))
+                    .replaceAll("");
+            return byteCounts + Files.readString(directory.resolve("statm"));
         } catch (IOException e) {
             return "";
         }

@@ -31,6 +31,17 @@ class GitTest {
                         .isEmpty());
     }
 
+    @Test
+    void readsThatReturnNoDataCountAsIdle() {
+        Git git = new Git(directory)
+                .withTimeout(Duration.ofSeconds(30))
+                .withStallDetector(new StallDetector(Duration.ofSeconds(1)));
+        String script = "mkfifo pipe; while :; do read </dev/null; read -t 0.1 <>pipe; done";
+
+        assertThatThrownBy(() -> git.runCommand("-c", "alias.poll=!bash -c '" + script + "'", "poll"))
+                .hasMessageContaining("received nothing");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ada:p@ssword", "ada:12/password", "password"})
     void errorsHoldNoCredentials(String credentials) throws IOException {

@@ -1,5 +1,6 @@
 package io.mergeq.git.testing;
 
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.LoopbackPorts;
@@ -38,6 +39,11 @@ public final class SshServer implements AutoCloseable {
         Awaitility.await()
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> Files.readString(logFile).contains("listening"));
+        if (runProgram("sh", "-c", getClientCommand() + " -o BatchMode=yes -p " + port + " 127.0.0.1 git version")
+                != 0) {
+            close();
+            abort("this account cannot run git over SSH");
+        }
     }
 
     public int getPort() {
