@@ -55,6 +55,20 @@ to 3 had a p99 of 138.5, against 134.5 from 1.5 and 158.4 without a discount.
 Seeds 31 to 46 informed the choice of 1.5, so only those from 51 are untouched. The cost is 6% of p50 on `overload`. The time to
 drain a whole backlog barely moves, because it still takes about 31 build minutes per change.
 
+The targets still hold at `fdacfdc`. With the reference generator and seeds 101 to 110, the median p99 is 50.7 on `peak` (unchanged),
+77.1 on `low-budget` (78.7 before; 85 required) and 68.1 at 1,500 an hour (70.1; 75). The imported histories are unchanged. On the
+built-in generator's seeds 101 to 105, `overload` went from 112.3 to 108.5, `low-budget` from 76.8 to 78.0, and the worst run of
+`bursts` from 78.6 to 82.9.
+
+The planner's speed did not change beyond the noise. These are three alternating runs on a 32-core AMD EPYC virtual machine; the
+later commit also drops a shortcut for new beliefs.
+
+| | `de8b791` | `fdacfdc` |
+| --- | --- | --- |
+| Cold round, 300 heads (ms) | 0.48, 0.50, 0.43 | 0.61, 0.49, 0.46 |
+| Cold round, 3,000 heads (ms) | 8.8, 6.7, 7.3 | 7.4, 6.6, 7.4 |
+| `mergeq simulate`, `peak` (s) | 7.0, 6.3, 6.5 | 6.8, 7.0, 8.6 |
+
 ## Other shapes
 
 Before the change, 18 variations of `peak` ran on two seeds each, in search of a collapse. 20% defects, 15% flakes, 5% conflicts, 10%
