@@ -6,7 +6,8 @@ audit's author, a model that wrote none of mergeq, listed the promises from the 
 
 ## What is promised
 
-`audit/checks/promises.py` names the 45 properties that are checked. This table lists the promises by source.
+`audit/checks/promises.py` names the properties that are checked. This table lists the promises by source, as of the second
+audit; the [third](#third-audit) covers more.
 
 | Source | Exercised | Not exercised by this audit |
 | --- | --- | --- |
@@ -54,7 +55,7 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 
 ## Second audit
 
-Another auditor, who also wrote none of mergeq, repeated the audit on the changes since the release `c6d56b6`, with three more
+Another model, which also wrote none of mergeq, repeated the audit on the changes since the release `c6d56b6`, with three more
 properties:
 
 - **Batches** enter in order and in one commit. Half of them hold one change with an unknown parent, conflicting content or a
@@ -125,4 +126,69 @@ No run covered 5 coordinators on real processes, a restore, a rolling upgrade, t
 build is timed both by its command, on the wall clock, and by its worker, on the monotonic clock. Their difference shows that the
 machine's wall clock stepped forward by 13 s and then by 97 s. Within each worker session, which has one clock, no build overlapped
 one that was funded after its release (345,379 pairs). With a monitored, steady clock, the same commit and seed gave no violation,
-and so did `a4f61cf` beside the test suite. The author of the code made these runs. The audit does not detect such a step.
+and so did `a4f61cf` beside the test suite. The author of the code made these runs. The audit did not detect such a step.
+
+## Third audit
+
+A third model that wrote none of mergeq added five scenarios and ten properties, for 55 in all.
+
+### Design
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Clock steps | A thread reads the wall clock between two monotonic readings, every 20 ms. Offsets that are certainly more than 5 ms apart make the run invalid. The tests inject the clocks | Comparing only the start and the end misses steps that cancel out. With one monotonic reading, a descheduled thread looks like a step. Correcting the record is unsound, because each worker fixes its offset at its own start |
+| A restore discards acknowledged requests by design | The checker derives the surviving history: responses between the backup's start and the restore become unknown, and unknown changes' commits become direct pushes. Every older check runs on that. Four new ones cover the boundary | Draining the old epoch and checking it separately leaves no build running during the restore |
+| The pending limit is approximate | A change may enter only if the queue had room at some instant since its request began, and may be refused only if it was full at some instant | A fixed allowance above the limit would hide a small error |
+| Partitions | One proxy per ordered pair of nodes, in another process. A blocked link delays its bytes, so old messages arrive after the partition | Closing connections tells the peer at once |
+
+As a control, bugs were planted in `6ec2d72` and run in simulated mode, with shorter loads:
+
+| Planted bug | Scenario | Result |
+| --- | --- | --- |
+| A restore waits 1 s for old leases | `restore` | 1 violation of the epoch property, and no other |
+| The pending limit is 10 too high | `limits` | 63 violations in 696 cases, and no other |
+| Reads skip the barrier | `partitions` | Aborted with the queue left paused. In its record, isolated coordinators answered 1,185 of 1,362 requests |
+
+### Clocks on separate machines
+
+Each machine measured its offset from the client's over UDP every 2 s, from the fastest of 10 round trips, and removed it with
+`adjtime`. Slewing also corrects the monotonic clock, from which workers take their times; a step would not. Offsets of whole hours were
+deliberate and stayed. Fresh machines differed by up to 21 ms. Before a run, each machine also bound every port that the run needs.
+
+### Rehearsals
+
+Unless stated, `audit/run` had one cluster on an otherwise idle 8-core virtual machine.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Machines, 13 power losses | `de8b791`, `6ec2d72` | Both clusters pass, with offsets within 0.5 and 1.1 ms. No build starts before its funding, which supports the second audit's diagnosis of drift |
+| Machines, mixed faults | `de8b791` | The simulated cluster passes. The git cluster **fails** the pin check once |
+| `restore`, both modes on 6 cores | `de8b791` | **Aborted**: `mergeq restore` rightly refuses a directory with a running worker. The driver now follows the steps for several machines |
+| The same, corrected | `de8b791` | Simulated mode passes. Git mode **fails** P2 once and the pin check once |
+| `restore`, git mode, seeds 7 and 11 | `de8b791` | Pass |
+| `partitions` and `limits`, both modes on 8 cores; `five-coordinators` | `de8b791` | Pass |
+| `upgrade` to the same commit, both modes on 8 cores | `de8b791` | **Fails** at a load average of 66: 4 late refunds in simulated mode, and 2 stages without a landing in git mode |
+| `upgrade`; with seed 2, `crashes`, `partitions`, `limits`, and simulated `restore` and `five-coordinators` | `6ec2d72` | Pass |
+| One script: 150 changes of 4 MB into a paused queue with default limits | `6ec2d72` | 44 get `queue_full` within 0.2 s and stay absent. The other 106 survive two erased disks and a restart of all coordinators, and land |
+
+### Findings of the third audit
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| After a restore, a change that was landed from its trailer named a passed build whose assumption had not held, or reported "build b0 passed". The mainline was right | System | `3922ef1` names no build. The checker now rejects any other attribution |
+| Every coordinator with a target graph logged a failed warm-up at its start | System | `06089dc` |
+| Four slots seemed to return after 2.0 s. The queue stamped them within 25 ms and kept committing, while every thread of the client stopped for 2 s. A garbage collection of that record takes 0.6 s on an idle machine | Driver, probably its garbage collection | The client runs without the cycle collector. The limit is unchanged |
+| Two upgrade stages of 15 s had no landing. Injected pauses, a broken mainline and rejected pushes blocked landing for 39 s | The new check | A stage waits up to 60 s more. That is looser, and the promise has no time bound |
+| A pin remained for a change that failed on acceptance. It belonged to an attempt that a power loss or a restore had interrupted, and would have expired | Checker | Such a change is exempt. Every other failed change must now have had a pin |
+
+A model that did not write them read the last three corrections. It narrowed the pin exemption, and moved a stage's start to after the restart.
+
+### Review of changes to tests since `de8b791`
+
+| Commit | Verdict |
+| --- | --- |
+| `ef73f0a`, schedule of `fault-test git` | As strict. The 180 s limit, the checks and the random draws are unchanged, and both schedules injected 36 worker faults in 3 minutes. A system that ignores a timeout or does not rebuild still fails. Narrower in one case: no fault hits the oldest build of an endless change while the test waits for it |
+| `8cff56d`, planted bugs | Accepted. No seed caught `lease-from-grant-receipt` any more, and before that only seed 1951 did. A scripted scenario now catches it with the same P3 invariant, so the random seeds are known to miss that case. One bug is added |
+| `07593c1`, simulated logs and the lease model | Stricter. Indexes skip one entry per term, as in Raft, without which the new timers would never run across terms. The model gains two planted bugs |
+| `3922ef1`, `RandomReplay` | As strict. It omits a new field from the text, and its checksum is unchanged |
+| `1bb4e4f`, `QueueMonitorTest` | Stricter: a change lands before the monitor learns that the replay has ended |
