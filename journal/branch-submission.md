@@ -76,3 +76,33 @@ and indexes paths in a sorted list. The first parse went from 1,473, 1,277 and 1
 What remains is mostly git's connectivity check, 174 ms of a median of 485 ms in the run of 300 on 10 cores. It marks every file of the
 base tree, whatever the size of the change. Git skips it for a promisor remote, which would also hide the damage that
 [the repair](mirror-repair.md) must find. `git fetch-pack` has no check, but does not speak HTTP. Neither was built.
+
+## Many merge bases
+
+Pull request 2487 of git/git has 53 merge bases, and [took 21 s](real-remotes.md). Its git commands, one run each on a loaded machine:
+
+| Step | Before, s | After, s | Change |
+| --- | --- | --- | --- |
+| `git log` from the fork point to the bases, needed once a related change has landed | 14.8 | 0.24 | One command for all bases: 1.5 MB of output instead of 49 MB |
+| `merge-tree`, which merges the bases recursively | 5.7 | 1.0 | A commit graph |
+| `merge-base --all` | 0.29 | 0.03 | The same |
+
+I had taken git's merge for a fixed cost, but it mostly parsed commits: a mirror had no commit graph until its first garbage
+collection. The clone now writes one. For all refs of git/git that takes 3 s of CPU time.
+
+`benchmarks/run merge-bases` times `mergeq submit`, of which an ordinary branch takes 0.5 to 1.0 s. Each pair ran alternately on 32
+AMD EPYC cores with seeds 41 to 43:
+
+| Code | The branch, s | Its child after it has landed, s |
+| --- | --- | --- |
+| Neither change (fbbab2b) | 1.35, 1.55, 1.76 | 6.58, 7.26, 6.69 |
+| Both (23b027a) | 1.25, 1.03, 1.06 | 1.35, 1.40, 0.95 |
+| One `git log` (b79af70) | 1.75, 2.03, 1.77 | 1.60, 1.95, 1.63 |
+| Both (dad1a4a) | 1.07, 1.38, 1.10 | 1.31, 1.53, 1.13 |
+
+The script was that of dad1a4a. In the first pair, `benchmarks/run submission --rate 10 --changes 200` showed no clear change: p50 went
+from 333, 324 and 294 ms to 386, 291 and 297 ms, and p99 from 1,255, 464 and 512 ms to 600, 393 and 416 ms. The real pull request,
+submitted alternately on 6 loaded cores, took 8.2, 7.0 and 7.2 s with de8b791, and 2.9, 1.2 and 1.1 s with 23b027a.
+
+The gap with 30,000 refs remains. In one loaded trace on a copy of Django, the fetch took 0.14 s and the pin 2.4 s, of which 1.9 s was
+the server's connectivity check over all refs. Only accepting a change before its pin would avoid that, and could lose its commits.

@@ -66,3 +66,5 @@ With 300 branches on the code of de8b791, every run passed:
 | --- | --- | --- | --- | --- |
 | Old | 1 | 53 | 179 | 46 |
 | New | 1, 2, 3, 4 | 54, 61, 69, 69 | 176, 235, 263, 237 | 17, 32, 0, 58 |
+
+On commit dad1a4a, seed 1 passed with 62 faults in 192 s and a longest wait of 47 s.
