@@ -46,3 +46,34 @@ two runs to at most 0.2 ms in three, and the author list's p99 over its first 50
 machine's load differed between runs, so the gap is the better measure. A list by target, or from a cursor, still scans.
 
 Cold lists still miss 20 ms. Warm-up requests before a coordinator reports ready were not tried.
+
+## Listing one target's changes
+The graph already indexes changes by target, and the list now reads that index (739ff2e). `benchmarks/run cluster-history
+--final-changes 200000 --requests 500` ran alternately on an idle 32-core AMD EPYC machine, with 10,000 pending changes and a
+1 GiB heap. This list reads no final change. Times are in ms, for runs 1, 2, 3.
+
+| | 7fd83b9: scan | 739ff2e: index |
+| --- | --- | --- |
+| One target, warm p50 | 6.9, 8.1, 7.4 | 2.5, 2.8, 2.1 |
+| One target, warm p99 | 12.0, 14.2, 14.2 | 9.7, 9.1, 9.1 |
+| One target, cold p99 | 27.2, 27.3, 22.5 | 16.8, 18.5, 14.8 |
+| Status of the queue, warm p50 | 2.1, 2.7, 2.3 | 2.3, 2.7, 2.1 |
+| Status of the queue, cold p99 | 24.9, 17.8, 19.8 | 16.8, 16.0, 15.1 |
+| 100 landed, cold p99 | 52.3, 54.3, 30.1 | 27.7, 49.5, 22.7 |
+
+The scan took about 5 ms of the state thread. The list now costs as much as the cheapest read. The other rows' code is the same
+in both commits, so they show the noise.
+
+Other cold lists still miss 20 ms, here by more than with 10 million changes; I did not find out why. The cheapest read alone
+takes 15 to 25 ms at p99 in that phase, so faster list code would not reliably meet the goal. Warm-up requests would lengthen
+every restart to speed up a few reads, of which the slowest took 270 ms, and were not built. A page from a cursor still skips the
+earlier changes one by one.
+
+In a profile of the cold phase at 006316f, with 10 million changes, the JIT compilers took 38% of a coordinator's CPU time,
+RocksDB's compaction 41%, and the HTTP and state threads 6%.
+
+## Two measures of an event's size
+`EventRoutes` bounds a page by list elements, and the history's buffer by `HeapSizes`. One measure cannot serve both. A build's
+dependency is a 4-byte reference on the heap and a whole id in JSON, and a final change's event holds its builds only on the heap.
+A heap bound that keeps a page at 200,000 ids, 0.8 MB, would end a page of small events at about 3,100 instead of the documented
+10,000. Both stay.
