@@ -17,3 +17,10 @@ rejected without an error; a new epoch forgets the closed sessions. And a Raft s
 events that the backup's older position still needs; a checkpoint now confirms afterwards that they were present.
 
 The funding delay assumes that the old coordinators have stopped. The new cluster cannot enforce that.
+
+## The build of a change that is found on the mainline
+The audit's restore scenario found a landing that named a passed build whose assumption had not held. The real landing was lost
+with the restore, and the trailer rule named any passed build. It now names none (3922ef1), behind a field of the command, so
+that stored logs keep their effect. During a rolling upgrade, an older replica ignores the field and can record another build id
+for such a landing, for good. No transition reads that id. Discarding passed builds at the restore would avoid this difference,
+but would repeat those builds and miss the members of an open intent. The event keeps `b0`, because released clients require the field.

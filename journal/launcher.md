@@ -35,3 +35,8 @@ runs). Hashing the sources to detect a stale build takes 19 ms of that.
 - `addSubcommand(name, Class)` skips picocli's model transformers, so `workload generate` lost its load flags.
 - Logback parses a rolling file's path as a pattern, so nodes crashed in a directory named `my cluster (100%)`.
   `NumberedRollingPolicy` replaces the stock policy.
+
+## The probe for Shenandoah
+Each coordinator start ran a second JVM, 76 ms in one sample, to see whether the JDK has Shenandoah. A success is now cached
+(c0d4cc9). The first key was the modification time of `java`. A version manager's wrapper keeps that time when it selects a JDK
+without Shenandoah, and the coordinator would not have started. The key is now the JDK's `release` file, which a wrapper lacks.

@@ -23,7 +23,10 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Completes, on any node, once the local state machine has applied every entry committed before this call. */
     CompletableFuture<Void> awaitReadBarrier();
 
-    /** Completes once a quorum has confirmed, after this call, that this node leads in {@code term}. */
+    /**
+     * Completes once a quorum has confirmed, after this call, that this node leads in {@code term}, and the local state
+     * machine has applied every entry committed before this call.
+     */
     CompletableFuture<Void> confirmLeadership(long term);
 
     /** Returns the id of the node that this one believes to lead, which may be its own. */

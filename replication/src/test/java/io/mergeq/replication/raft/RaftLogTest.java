@@ -16,6 +16,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftLogTest extends ClusterFixture {
+    @Test
+    void leadershipConfirmationWaitsForEntriesThatAFollowerHasApplied() throws IOException {
+        TestNode leader = startCluster(3);
+        TestNode follower = cluster.getNode(cluster.listOtherIds(leader.id()).get(0));
+        CompletableFuture<Void> applyPermission = new CompletableFuture<>();
+        leader.state().applyHook = applyPermission::join;
+        try {
+            var unused = leader.proposeValue("value");
+            waitUntil(() -> follower.state().getValues().contains("value"));
+
+            assertFails(leader.log().confirmLeadership(leader.state().leaderTerm), Reason.UNAVAILABLE);
+        } finally {
+            applyPermission.complete(null);
+        }
+        cluster.assertConsistent();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void keepsEntriesAcrossWholeClusterRestart(int nodeCount) throws IOException {
