@@ -44,8 +44,11 @@ class GroundTruth:
         return reasons
 
     def _list_own_files(self, change: str) -> list[str]:
-        commit = self._history.get_branch_commit(change)
-        return commit["files"] + ([] if "parent" in self._history.accepted[change] else commit["inherited_files"])
+        """Includes the files of an ancestor that was already final, and so did not become the parent."""
+        commit, parent = self._history.get_branch_commit(change), self._history.accepted[change].get("parent")
+        parent_commit = self._history.get_branch_commit(parent) if parent else {"files": [], "inherited_files": []}
+        parent_files = parent_commit["files"] + parent_commit["inherited_files"]
+        return commit["files"] + [path for path in commit["inherited_files"] if path not in parent_files]
 
 
 def is_failure_confirmed(history: History, event: Json) -> bool:

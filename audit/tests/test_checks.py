@@ -57,6 +57,12 @@ def repeat_execution(record: Record) -> None:
     record.executions.append(record.executions[0])
 
 
+def inherit_defect(record: Record) -> None:
+    """The defect is in a commit between change a and its parent."""
+    record.branch_commits["a"]["inherited_files"].append("t/ancestor.defect")
+    edit_event(1, parent="c")(record)
+
+
 def fill_queue_before_batch(record: Record) -> None:
     record.settings["max_pending_changes"] = 1
 
@@ -84,7 +90,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_activity("build_stopped", result="lost"),
     ],
     Promise.TESTED_FILES: [edit_execution(files=[]), edit_execution(exit_status=None)],
-    Promise.NO_DEFECT: [lambda record: record.branch_commits["a"]["files"].append("t/a.defect")],
+    Promise.NO_DEFECT: [lambda record: record.branch_commits["a"]["files"].append("t/a.defect"), inherit_defect],
     Promise.LINEAR: [edit_event(22, mainline_index=1), lambda record: record.mainline[1]["parents"].append("other")],
     Promise.LEDGER_BUDGET: [edit_event(0, budget=3)],
     Promise.WORKER_BUDGET: [repeat_execution],
