@@ -115,11 +115,40 @@ rounds take 53% of it, the planner's observation of transitions 15%, sending sta
 worsen under overload. Preparation reaches its 100 ms limit, so most planning runs in one piece again. And two thirds of the
 starts' cost is in answers to heartbeats, which resend each build that the heartbeat did not list.
 
-With the planner on its own thread, 8d526e9 sustains 800 and fails at 1,200; `docs/performance.md` has the runs. The planner
+With the planner on its own thread, 8d526e9 sustains 800 and fails at 1,200; `docs/performance.md` has the runs up to 800. At 1,200, between
+9,540 and 20,439 requests failed, and one worker reached 128 MiB. The planner
 thread is 24, 50 and 65% busy at 200, 600 and 800, which extrapolates to 98% at 1,200. It never shows that much: the backlog
 grows to between 15,000 and 19,000, and the leader's threads then took 5.7 cores for Shenandoah (184 cycles in 80 s, none
 degenerated), 0.8 for the planner and 0.3 for the state thread. Acknowledgements take 10 s although the state thread is mostly
 idle. Shenandoah's pacing of allocating threads would explain that, but I did not confirm it, nor try a larger heap.
+
+### The 10 s acknowledgements
+That guess was wrong. In three runs of de8b791 at 1,200 a second, `curl` submitted to each coordinator every 3 s. Most answers
+took under 30 ms, and the slowest 1.4 s. Eight were `queue_full`, within 13 ms: the backlog does reach the limit of 20,000, and
+had drained by the time the benchmark printed it. In five of six thread dumps, at least 191 of the load generator's threads, of which
+192 submit, slept in the client's retry, for which a full queue asks 5 s. Later requests waited for a thread, and the generator drops them after 10 s.
+The largest collector log of each default run shows no pacing.
+
+The generator now counts such a refusal as a failure at once, and times it (7fd83b9). Admission in the coordinator is unchanged.
+`cluster-saturation --warmup 35 --duration 20 --rates 1200`, seeds 111 to 113, alternately on an idle 32-core machine:
+
+| | de8b791 | 8cff56d |
+| --- | --- | --- |
+| Acknowledgement p50 (ms) | 9,661, 9,764, 8,296, of all submissions | 9.9, 11.0, 9.9, of the accepted ones |
+| p99 of the accepted ones (ms) | | 217, 218, 515 |
+| Refusal p50 (ms) | | 5.4, 5.3, 5.1 |
+| Refusal p99 (ms) | | 1,625, 766, 595 |
+| Failed requests | 10,943, 12,899, 4,377 | 21,664, 21,213, 18,609 |
+| Events a second | 3,822, 3,316, 4,343 | 2,703, 2,684, 2,734 |
+| Builds running at the end | 0, 7,785, 5,358 | 0, 0, 9 |
+
+More requests fail, because none is retried after a refusal. The queue now stays full, and the cluster does less work in that
+state. Builds last 2 to 4 s at this speedup, so a planner that lags by that long leaves the slots empty; I did not profile it.
+The second-long tail of the refusals is unexplained too.
+
+The collector's cores come from the soft heap limit of 768 MiB, since 400 to 700 MiB remain after each cycle. One run without that
+limit had 20 cycles instead of 183, and its leader took 3.0 cores instead of 7.1. It also took 2.8 GiB instead of 1.9, paced threads
+for 3.2 s, and still filled the queue. The limit stays.
 
 ## Refunds
 - The first benchmark measured the wrong thing. Its only wide change always failed, the planner learned that, and it funded

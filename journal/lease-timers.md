@@ -40,6 +40,7 @@ runs no old leader.
 | A silent worker and four elections 15 s apart, in virtual time | The slot returns after 74 to 76 s. The old rule gives 65 s after the last election: 125 s |
 | `models/lease.pml`, with leaders of both releases | No error in 31.6 and 20.4 million states. All 10 planted bugs are found. The check takes 8 minutes |
 | `tools/simulate-faults --count 5000` | Passes. A timer that counts from an earlier suspicion is caught at seed 6 |
+| `fault-test random --seconds 180 --speedup 60 --timing-divisor 4` at 8cff56d | Passes 51 faults of 17 kinds, on 6 busy cores |
 
 The planted bug `lease-from-grant-receipt` then survived its 2,000 seeds. At de8b791 the first seed that caught it was 1,951, so
 any change of the interleavings could hide it. A scenario with 25 paused workers now exposes it under the same invariant.
