@@ -183,3 +183,8 @@ differences below come from seeds and rounding. Commit `8d526e9`, the reference 
 | `peak` | 50.7 (p50 37.6) | 47.9 to 57.0 | 58 (39) |
 | `scale-10x` | 57.0 | 51.9 to 73.7 | 60 |
 | 300 an hour | 29.9, for 74.5 build minutes | 28.8 to 34.7 | 30 for 75 |
+
+## On a cluster
+
+The simulator gives p50 35.7 and p99 47.8 for `peak` seed 101. At commit `9023bf6` and a load average near 90, a replay at speedup 120
+gave 35.9 and 48.0, and 36.4 and 48.1 with the leader killed. At `1a8ccf1` and a load average near 25, both were within 0.1 of the simulator.
