@@ -105,7 +105,9 @@ Together they gained 7% and slowed the constructor by more milliseconds than tha
 shared cache and of memory: on one virtual machine, the same code took 7.6 ms and, three minutes later, 14.9 ms.
 
 A second idle machine gave 0.43 ms in all three runs, and 5.5, 6.9 and 6.5 ms. Whether the larger round meets its target
-therefore depends on the host.
+therefore depends on the host. With Shenandoah, the medians were once 0.52 and 9.2 ms. On another machine, `de8b791` took 0.47, 0.45
+and 0.46 ms and 8.0, 7.4 and 5.9 ms with it, and `fdacfdc` 0.48, 0.43 and 0.46 ms and 7.3, 6.5 and 7.3 ms. The untimed constructor takes
+about three times as long as the round.
 
 ## Sweeps of a long queue
 
