@@ -179,6 +179,19 @@ One submission per round trip allows 55 a second at the 18 ms median of the run 
 now sends all due submissions as one ordered batch, and was at most 1.5 s behind schedule, with a leader killed. It checks
 events as they arrive, after it has located its start on the cluster's clock from the first 10,000.
 
+## Resources on 1,000 machines
+These figures are from the run at 090aef6. Their sampling method and the workload's seed were not recorded; simulating 18 likely seeds
+at that commit did not identify it.
+
+| Node | Mean cores before and after the faults | State thread | Largest heap after a collection | Peak resident memory |
+| --- | --- | --- | --- | --- |
+| Coordinator 1, the first leader | 1.6, 0.9 | 34%, 21% | 633 MiB | 1,432 MiB |
+| Coordinator 2, the second leader | 1.2, 1.8 | 23%, 40% | 761 MiB | 1,895 MiB |
+| Coordinator 3 | 1.3, 1.3 | 27%, 29% | 365 MiB | 1,191 MiB |
+| The 896 surviving workers | | | | median 115 MiB, at most 121 MiB |
+
+At a5fcc02, 1,000 sessions on one machine gave a p50 of 44.1 and a p99 of 55.0 minutes, and one session was suspected while the JVMs started.
+
 ## Lost runs
 - Three variants failed to start, because `MERGEQ_JAVA_OPTS` selected a second collector. The launcher now drops its own.
 - One comparison ran while the virtual cores waited up to 1,022 s for their host, and one, with Shenandoah, at a load average
