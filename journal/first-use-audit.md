@@ -86,10 +86,10 @@ coordinators and a worker, with TLS, landing on an HTTPS remote with a password.
 
 | What | Result |
 | --- | --- |
-| Rolling upgrade from `c6d56b6` to `de8b791`, and from there to `00f7916`, while the old client submitted branches | No submission failed. All 21 and 20 changes landed once, and `verify` found no violation |
+| Rolling upgrades while the old client submitted branches: `c6d56b6` to `de8b791`, that to `00f7916`, and both releases to `5917f4a` | No submission failed. Each run's 20 or 21 changes landed once, and `verify` found no violation |
 | `SIGKILL` to a coordinator and to a worker | systemd restarted each, and the worker's build ran again |
 | `systemctl stop` on a worker whose build had started a daemon, 13 times | No process remained, and each build was `lost` |
-| Backup and restore under systemd; `mergeq demo` on the JRE | Worked as written |
+| Backup, restore and a reboot of all four containers; `mergeq demo` on the JRE | Worked as written |
 | Prometheus 2.34, with and without TLS | Scraped without errors |
 | The page in Chromium, as a submitter, trusting `ca.pem` | Showed a build log, cancelled the user's change and refused another's |
 | Outside the containers: `--coordinators 5`, with two killed during a replay, and with three killed; `--coordinators 1`, killed during a build | No violation. With three down, `submit` exited with 3, and `cluster up` recovered |
@@ -110,14 +110,23 @@ code. Each benchmark command was started, and stopped after 8 to 25 s unless it 
 
 - The p50 and p99 of `peak` and the whole calibration table came out identical at `00f7916`. The errors of land-time
   estimates had moved by up to 1.1 points at the median since `c8dd692`.
-- One limit was wrong: event polls were limited to 10,000, not the documented 20,000.
-- About ten figures on the git and performance pages lacked a command or a commit.
+- One limit was wrong: event polls were limited to 10,000, not the documented 20,000. The lower limit is gone.
+- About ten figures on the git and performance pages lacked a command or a commit. They were completed, removed or marked as
+  estimates. The seed of the run on 1,000 machines is unknown.
 
-## The last run
+## Runs in fresh clones
 
 As a new user on JDK 25 and 2 cores, from an empty Maven repository, `./mergeq demo` passed at `d4d5655` in 170 s, build included.
 `./mvnw verify` failed one test, which expected the shell's `not found` and got `Permission denied`, because `PATH` held an unreadable
 directory. The test's script now sets `PATH`, and the suite passed at `8adbb5c` in 20 min 38 s.
+
+At `21fe771`, every command of the README passed for a user who is not root, with an empty Maven repository and 2 cores. Of the
+1,306 tests, the two of `BazelRecipeIT` were skipped. A rehearsal at `195ec75` passed too.
+
+| JDK | `./mergeq demo`, build included | `./mvnw verify` |
+| --- | --- | --- |
+| 17 | 118 s | 24 min 31 s |
+| 25 | 109 s | 23 min 50 s |
 
 ## Left as it is
 
@@ -130,4 +139,4 @@ directory. The test's script now sets `PATH`, and the suite passed at `8adbb5c` 
 
 ## Not checked
 
-- A hosted git service, a browser other than Chromium, and a reboot or an OOM kill under systemd.
+- A hosted git service, a browser other than Chromium, and an OOM kill under systemd.

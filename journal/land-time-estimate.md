@@ -34,6 +34,7 @@ chosen variant is the simplest of the three that are about equal.
 
 ## What remains
 
-The estimate at submission is too late by 7% on `peak` and by 16% on `flaky`, where the constant has the lower median error
+At `21fe771`, the estimate at submission is too late by 9% on `peak` and by 15% on `flaky`, where the constant has the lower median error
 for the first 20 minutes. Trials do not model the hedges and alternative paths that the planner will fund, which is the
-untested explanation. On `overload` it is 12% too early; the backlog term assumes one build per waiting change.
+untested explanation. On `overload` it is 15% too early; the backlog term assumes one build per waiting change.
+At `c8dd692` these were 7%, 16% and 12%, and the median errors at submission were 12.1%, 17.6% and 23.3%.
