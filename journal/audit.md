@@ -170,6 +170,20 @@ Unless stated, `audit/run` had one cluster on an otherwise idle 8-core virtual m
 | `upgrade` to the same commit, both modes on 8 cores | `de8b791` | **Fails** at a load average of 66: 4 late refunds in simulated mode, and 2 stages without a landing in git mode |
 | `upgrade`; with seed 2, `crashes`, `partitions`, `limits`, and simulated `restore` and `five-coordinators` | `6ec2d72` | Pass |
 | One script: 150 changes of 4 MB into a paused queue with default limits | `6ec2d72` | 44 get `queue_full` within 0.2 s and stay absent. The other 106 survive two erased disks and a restart of all coordinators, and land |
+| With seed 4, `upgrade`, `partitions`, and git `restore` and `five-coordinators`; git `restore` with seed 1 | `ef4110e` | Git `partitions` **fails** with one unjustified failure. The others pass |
+| `fault-test failover`, `dead-worker` and `git` | `ef4110e` | Pass |
+
+### Runs on `21fe771`
+
+| Run | Result |
+| --- | --- |
+| `audit/run`, 6 scenarios in both modes, seeds 1 to 3 | 35 runs pass. Git `restore` with seed 1 **fails**: one id is on two commits. In all, 990 faults, 812,921 requests and 46,407 changes |
+| `tools/simulate-faults`, `tools/check-planted-bugs` | 10,000 seeds pass; 12 of 12 bugs are found |
+| `fault-test failover` | Passes. Median and worst: 0.98 and 1.62 s after a kill, 1.66 and 2.53 s after a pause |
+| `fault-test quorum-loss`, `dead-worker` | Pass: none of 8,801 builds is lost, and 1,333 paths run elsewhere within 10.3 s |
+| `fault-test git --branches 300` | Passes 56 faults |
+| Machines, 13 power losses | Both clusters pass: 23,443 responses, 12,102 builds and 359 branches. Offsets within 0.8 ms |
+| Machines, mixed faults | Both clusters pass: 30,766 responses, 11,643 builds and 519 branches. Offsets within 0.7 ms |
 
 ### Findings of the third audit
 
@@ -177,11 +191,14 @@ Unless stated, `audit/run` had one cluster on an otherwise idle 8-core virtual m
 | --- | --- | --- |
 | After a restore, a change that was landed from its trailer named a passed build whose assumption had not held, or reported "build b0 passed". The mainline was right | System | `3922ef1` names no build. The checker now rejects any other attribution |
 | Every coordinator with a target graph logged a failed warm-up at its start | System | `06089dc` |
+| One id landed twice. It was submitted and landed after the backup, and its branch was then force-pushed. Submitted again after the restore, as `docs/recovery.md` said, it landed the branch's new commit. Both commits had a passing build | System | The auditor's first proposal was to let the check accept this case. The second reader found that weaker, and it was withdrawn |
+| A coordinator that stops on SIGTERM with requests in flight sometimes logs a `NullPointerException` from an exception handler | System | Not changed. No client received status 500 |
 | Four slots seemed to return after 2.0 s. The queue stamped them within 25 ms and kept committing, while every thread of the client stopped for 2 s. A garbage collection of that record takes 0.6 s on an idle machine | Driver, probably its garbage collection | The client runs without the cycle collector. The limit is unchanged |
 | Two upgrade stages of 15 s had no landing. Injected pauses, a broken mainline and rejected pushes blocked landing for 39 s | The new check | A stage waits up to 60 s more. That is looser, and the promise has no time bound |
 | A pin remained for a change that failed on acceptance. It belonged to an attempt that a power loss or a restore had interrupted, and would have expired | Checker | Such a change is exempt. Every other failed change must now have had a pin |
+| A stacked change failed for the defect of an ancestor that had already failed. Its diff included that commit, as `docs/git.md` says | Checker | A change's own files are now those of its branch without those of its parent. Landing such a change is now a violation |
 
-A model that did not write them read the last three corrections. It narrowed the pin exemption, and moved a stage's start to after the restart.
+A model that did not write them read the last four corrections. It narrowed the pin exemption, and moved a stage's start to after the restart.
 
 ### Review of changes to tests since `de8b791`
 
