@@ -12,7 +12,7 @@ class BranchSubmitter:
         self._context = context
         self._random = random
 
-    def _create_commit(self, branch: str, suffix: str = "source", parent: str = "", extra_path: str = "") -> str:
+    def create_commit(self, branch: str, suffix: str = "source", parent: str = "", extra_path: str = "") -> str:
         remote, commits = self._context.remote, self._context.record.branch_commits
         name = create_id(self._random, "file")
         paths = [f"{target}/{name}.{suffix}" for target in choose_targets(self._random, TARGETS)]
@@ -27,7 +27,7 @@ class BranchSubmitter:
         self._context.client.send_with_retries("submit", "/v1/branch-submissions", body, body["id"])
 
     def submit_plain_change(self, branch: str) -> None:
-        self._create_commit(branch, self._random.choices(["source", "defect", "rejected"], [80, 15, 5])[0])
+        self.create_commit(branch, self._random.choices(["source", "defect", "rejected"], [80, 15, 5])[0])
         self._submit_branch(branch)
 
     def submit_repeatedly(self, branch: str) -> None:
@@ -44,14 +44,14 @@ class BranchSubmitter:
         parent = ""
         for depth in range(3):
             suffix = "defect" if self._random.random() < 0.15 else "source"
-            parent = self._create_commit(f"{branch}-{depth}", suffix, parent)
+            parent = self.create_commit(f"{branch}-{depth}", suffix, parent)
             self._submit_branch(f"{branch}-{depth}")
 
     def submit_and_supersede(self, branch: str) -> None:
-        commit = self._create_commit(branch)
+        commit = self.create_commit(branch)
         self._submit_branch(branch)
         self._context.load_ended.wait(self._random.uniform(0, 1.5))
-        self._create_commit(branch, parent=self._random.choice([commit, ""]))
+        self.create_commit(branch, parent=self._random.choice([commit, ""]))
         self._submit_branch(branch, f"{branch}-revised")
 
     def submit_conflicting_pair(self, branch: str) -> None:
@@ -60,7 +60,7 @@ class BranchSubmitter:
         is_textual = self._random.random() < 0.5
         for side in "ab":
             path = f"{target}/{number}.conflict" if is_textual else f"{target}/{side}.pair-{number}"
-            self._create_commit(f"{branch}-{side}", extra_path=path)
+            self.create_commit(f"{branch}-{side}", extra_path=path)
         for side in "ab":
             self._submit_branch(f"{branch}-{side}")
 

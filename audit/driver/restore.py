@@ -10,6 +10,7 @@ from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.common_load import apply_control
 from audit.driver.context import Context
 from audit.driver.coordinator_faults import erase_disks, wait_for_coordinators
+from audit.driver.git_load import BranchSubmitter
 from audit.driver.tasks import record_fault
 
 STALE_WORKER, *RESTARTED_WORKERS = WORKERS
@@ -75,9 +76,14 @@ def restart_stale_worker(context: Context, random: Random) -> None:
 
 
 def resubmit_changes(context: Context, random: Random) -> None:
+    """First force-updates the branches of half of the changes that were submitted and landed after the backup."""
     record = context.record
     path = "/v1/branch-submissions" if record.mode == "git" else "/v1/changes"
-    start = record.restore["report"]["lost_since_ms"] / 1000 - RESUBMISSION_OVERLAP_S
+    pushed_changes = {commit["change"] for commit in context.remote.read_mainline()} if record.mode == "git" else set()
+    backup_time = record.restore["report"]["lost_since_ms"] / 1000
+    start = backup_time - RESUBMISSION_OVERLAP_S
     for request in [request for request in record.requests if start < request["end"] < record.restore["stop_time"]]:
         if (request["operation"], request["status"]) == ("submit", 200):
+            if request["subject"] in pushed_changes and request["start"] > backup_time and random.random() < 0.5:
+                BranchSubmitter(context, random).create_commit(request["body"]["ref"])
             context.client.send_with_retries("submit", path, request["body"], request["subject"])
