@@ -37,12 +37,7 @@ final class BranchAnalyzer {
         if (stack.ownCommits().isEmpty()) {
             return AnalyzedBranch.forFailure(id, branch, stack, FailureReason.EMPTY_DIFF, describeEmptyBranch(stack));
         }
-        List<BuildRequest.TreeChange> changes = new ArrayList<>();
-        stack.ancestors().stream()
-                .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
-                .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
-        changes.add(createTreeChange(id, stack.change()));
-        ApplyResult result = applier.applyFetchedChanges(branch.mainlineCommit(), changes, 0);
+        ApplyResult result = applyStack(id, branch, stack, mainlineChanges);
         ApplyResult.Failure failure = result.failure();
         if (failure != null && failure.change().equals(id)) {
             return AnalyzedBranch.forFailure(id, branch, stack, failure.reason(), failure.message());
@@ -58,6 +53,23 @@ final class BranchAnalyzer {
         GitTask<String> pin = GitTask.startTask(() -> pins.createPin(branch, expiresAtMs));
         DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
         return new AnalyzedBranch(id, branch, stack, diff, pin.run(), null);
+    }
+
+    /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */
+    boolean canMerge(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
+            throws GitException {
+        return !stack.ownCommits().isEmpty()
+                && applyStack(id, branch, stack, mainlineChanges).failure() == null;
+    }
+
+    private ApplyResult applyStack(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
+            throws GitException {
+        List<BuildRequest.TreeChange> changes = new ArrayList<>();
+        stack.ancestors().stream()
+                .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
+                .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
+        changes.add(createTreeChange(id, stack.change()));
+        return applier.applyFetchedChanges(branch.mainlineCommit(), changes, 0);
     }
 
     private static String describeEmptyBranch(BranchStack stack) {

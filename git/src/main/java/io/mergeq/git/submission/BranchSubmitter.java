@@ -41,6 +41,7 @@ public final class BranchSubmitter {
     private final BranchFetcher fetcher;
     private final BranchReader reader;
     private final BranchAnalyzer analyzer;
+    private final MainlineChangeIds mainlineIds;
     private final int maxTargetCount;
     private final long pinLifetimeMs;
     private final Clock clock;
@@ -63,6 +64,7 @@ public final class BranchSubmitter {
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
+        this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_COMMIT_COUNT);
         this.maxTargetCount = maxTargetCount;
         // Each of two graphs may wait for the checkout and then run the target command.
         this.pinLifetimeMs =
@@ -72,9 +74,10 @@ public final class BranchSubmitter {
 
     /**
      * Analyzes the fetched {@code mainlineCommit} as an empty branch and discards the result, so that the first
-     * submission finds the target graph cached and its classes loaded.
+     * submission finds the target graph and the mainline's change ids cached, and its classes loaded.
      */
     public void warmUpCaches(String mainlineCommit) throws IOException {
+        mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
         BranchStack stack =
                 BranchStack.computeStack(branch, List.of(), new LandedChanges(reader, queue, branch, mainlineCommit));
@@ -151,6 +154,16 @@ public final class BranchSubmitter {
         mirror.fetchCommits(stack.ancestors().stream()
                 .map(ancestor -> ancestor.change().commit())
                 .toList());
+        if (mainlineIds.containsId(branch.mainlineCommit(), request.id())
+                && analyzer.canMerge(request.id(), branch, stack, landed.getFetchedIds())) {
+            // A concurrent attempt of this request may have landed since state was read.
+            return findSubmission(request.id(), queue.readUndecidedChanges()).isPresent()
+                    ? Optional.empty()
+                    : Optional.of(new SubmissionResult.Rejected(new Rejection(
+                            Rejection.Reason.CONFLICTING_CONTENT,
+                            "a change with id " + request.id() + " is already on the mainline; submit branch "
+                                    + request.ref() + " with a new id")));
+        }
         // The queue's time does not advance while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
         AnalyzedBranch analyzed =
