@@ -178,12 +178,38 @@ Unless stated, `audit/run` had one cluster on an otherwise idle 8-core virtual m
 | Run | Result |
 | --- | --- |
 | `audit/run`, 6 scenarios in both modes, seeds 1 to 3 | 35 runs pass. Git `restore` with seed 1 **fails**: one id is on two commits. In all, 990 faults, 812,921 requests and 46,407 changes |
+| `audit/run --seed 4`, on a shared 32-core machine | All 12 runs pass, in 28 minutes |
 | `tools/simulate-faults`, `tools/check-planted-bugs` | 10,000 seeds pass; 12 of 12 bugs are found |
+| `fault-test random` | Passes 162 faults, with 113,472 responses and 48,076 builds. A backlog of 6,565 drains in 12 minutes. The replay counts 2 false rejections in 12,086 changes |
 | `fault-test failover` | Passes. Median and worst: 0.98 and 1.62 s after a kill, 1.66 and 2.53 s after a pause |
 | `fault-test quorum-loss`, `dead-worker` | Pass: none of 8,801 builds is lost, and 1,333 paths run elsewhere within 10.3 s |
 | `fault-test git --branches 300` | Passes 56 faults |
 | Machines, 13 power losses | Both clusters pass: 23,443 responses, 12,102 builds and 359 branches. Offsets within 0.8 ms |
 | Machines, mixed faults | Both clusters pass: 30,766 responses, 11,643 builds and 519 branches. Offsets within 0.7 ms |
+| Git `restore` with the driver of `b93ab06`, which force-pushes branches on purpose | **Fails** as intended, with 14 ids on two commits |
+
+### Runs on `b015b51`
+
+This commit fixes that failure. No check changed.
+
+| Run | Result |
+| --- | --- |
+| `audit/run`, 6 scenarios in both modes, seeds 1 to 3 | All 36 runs pass, and together exercise all 55 properties: 1,012 faults, 818,787 requests and 46,786 changes. The restored queues refuse 48 resubmissions |
+| `tools/simulate-faults`, `tools/check-planted-bugs` | 10,000 seeds pass; 12 of 12 bugs are found |
+| `fault-test failover` | Passes. Median and worst: 0.91 and 1.30 s after a kill, 1.62 and 2.52 s after a pause. None of 30,152 builds is lost |
+| `fault-test quorum-loss`, `dead-worker` | Pass: none of 8,212 builds is lost, and 1,483 paths run elsewhere within 10.1 s |
+| `fault-test git --branches 300` | Passes 58 faults |
+| Machines, 13 power losses | Both clusters pass: 24,000 responses, 11,336 builds and 372 branches. Commits resume 6.8 to 10.6 s after a start. Offsets within 1.1 ms |
+| Machines, mixed faults | Both clusters pass: 31,313 responses, 11,792 builds and 537 branches. Offsets within 0.6 ms |
+| One script: reused ids after a restore | None lands, also after an erased disk, a restart of all coordinators, or with a stack ancestor that does not merge |
+
+### Not exercised
+
+- Five coordinators, a restore or an upgrade on separate machines, or with power loss.
+- An upgrade from `c6d56b6` under faults, a downgrade, and the restore of an earlier version's backup.
+- Faults during a restore. Within the period that it discards, only pushes, build ids and the ends of builds are checked.
+- The limits on requests in flight, long polls, nesting and defects; `cursor_expired` and retention. The memory limit ran once, on `6ec2d72`.
+- HTTPS and SSH remotes, a silent remote, force-pushes to the mainline, target commands and urgency.
 
 ### Findings of the third audit
 
@@ -191,8 +217,8 @@ Unless stated, `audit/run` had one cluster on an otherwise idle 8-core virtual m
 | --- | --- | --- |
 | After a restore, a change that was landed from its trailer named a passed build whose assumption had not held, or reported "build b0 passed". The mainline was right | System | `3922ef1` names no build. The checker now rejects any other attribution |
 | Every coordinator with a target graph logged a failed warm-up at its start | System | `06089dc` |
-| One id landed twice. It was submitted and landed after the backup, and its branch was then force-pushed. Submitted again after the restore, as `docs/recovery.md` said, it landed the branch's new commit. Both commits had a passing build | System | The auditor's first proposal was to let the check accept this case. The second reader found that weaker, and it was withdrawn |
-| A coordinator that stops on SIGTERM with requests in flight sometimes logs a `NullPointerException` from an exception handler | System | Not changed. No client received status 500 |
+| One id landed twice. It was submitted and landed after the backup, and its branch was then force-pushed. Submitted again after the restore, as `docs/recovery.md` said, it landed the branch's new commit. Both commits had a passing build | System | `b015b51` [refuses the id](lost-change-ids.md). The auditor's first proposal was to let the check accept this case. The second reader found that weaker, and it was withdrawn |
+| A coordinator that stops on SIGTERM with requests in flight sometimes logs a `NullPointerException` from an exception handler | System | Not changed. No client received status 500. One occurrence was matched to the signal |
 | Four slots seemed to return after 2.0 s. The queue stamped them within 25 ms and kept committing, while every thread of the client stopped for 2 s. A garbage collection of that record takes 0.6 s on an idle machine | Driver, probably its garbage collection | The client runs without the cycle collector. The limit is unchanged |
 | Two upgrade stages of 15 s had no landing. Injected pauses, a broken mainline and rejected pushes blocked landing for 39 s | The new check | A stage waits up to 60 s more. That is looser, and the promise has no time bound |
 | A pin remained for a change that failed on acceptance. It belonged to an attempt that a power loss or a restore had interrupted, and would have expired | Checker | Such a change is exempt. Every other failed change must now have had a pin |
