@@ -24,24 +24,34 @@ class FaultScheduleIT {
     void protectedWorkerIsNeitherTargetedNorSuspected(@TempDir Path directory)
             throws IOException, InterruptedException {
         StringWriter faults = new StringWriter();
-        List<String> suspectedWorkers = new ArrayList<>();
+        List<String> suspectedWorkers;
         try (FaultCluster cluster = new FaultClusterOptions()
                 .startCluster(
                         directory,
                         1,
                         RandomFaultsCommand.createTimings(RandomFaultsCommand.MAX_TIMING_DIVISOR),
                         UnaryOperator.identity())) {
+            // On 2 cores, a worker can be suspected while the JVMs start.
+            int startupSuspicionCount = readSuspectedWorkers(cluster).size();
             FaultInjector injector = new FaultInjector(cluster, new FaultLog(directory, new PrintWriter(faults)));
             new FaultSchedule(cluster, injector, GitFaultsCommand.FAULTS, () -> Optional.of(PROTECTED_WORKER))
                     .injectFaults(1, () -> faults.toString().lines().count() < FAULT_COUNT);
-            EventSource.fromCluster(new QueueClient(cluster.getClientConfig())).readEntries(entry -> {
-                if (entry.event() instanceof LogEvent.SessionSuspicionChanged change && change.suspected()) {
-                    suspectedWorkers.add(change.worker());
-                }
-            });
+            suspectedWorkers = readSuspectedWorkers(cluster).stream()
+                    .skip(startupSuspicionCount)
+                    .toList();
         }
 
         assertThat(faults.toString()).contains("worker-2").doesNotContain(PROTECTED_WORKER);
         assertThat(suspectedWorkers).isNotEmpty().doesNotContain(PROTECTED_WORKER);
+    }
+
+    private static List<String> readSuspectedWorkers(FaultCluster cluster) throws IOException {
+        List<String> suspectedWorkers = new ArrayList<>();
+        EventSource.fromCluster(new QueueClient(cluster.getClientConfig())).readEntries(entry -> {
+            if (entry.event() instanceof LogEvent.SessionSuspicionChanged change && change.suspected()) {
+                suspectedWorkers.add(change.worker());
+            }
+        });
+        return suspectedWorkers;
     }
 }
