@@ -128,6 +128,12 @@ At `21fe771`, every command of the README passed for a user who is not root, wit
 | 17 | 118 s | 24 min 31 s |
 | 25 | 109 s | 23 min 50 s |
 
+Both runs were repeated at `b015b51`. Every command passed on JDK 25. On JDK 17, `./mvnw verify` **failed** one test: `FaultScheduleIT`
+found its protected worker suspected. In 14 instrumented runs on 2 cores, 7 had a suspicion 4 to 7 s before the first fault, while the
+JVMs started, and none suspected that worker afterwards. Ignoring only the suspicions that were lifted before the first fault still
+failed 1 of 12 runs, because a new session can replace the suspected one. The test now counts the suspicions that begin during the
+schedule, and passed 12 of 12.
+
 ## Left as it is
 
 - `mergeq cluster status` reports the coordinators of other machines as `down`. The deployment page says so.
