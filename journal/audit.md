@@ -195,6 +195,8 @@ This commit fixes that failure. No check changed.
 | Run | Result |
 | --- | --- |
 | `audit/run`, 6 scenarios in both modes, seeds 1 to 3 | All 36 runs pass, and together exercise all 55 properties: 1,012 faults, 818,787 requests and 46,786 changes. The restored queues refuse 48 resubmissions |
+| `audit/run --seed 4`, on a shared 32-core machine | All 12 runs pass, in 28 minutes |
+| `fault-test random` | Passes 162 faults, with 118,781 responses and 48,414 builds. A backlog of 6,672 drains in 13 minutes. The replay counts 1 false rejection in 12,086 changes, which was not traced; every build result matches the ground truth |
 | `tools/simulate-faults`, `tools/check-planted-bugs` | 10,000 seeds pass; 12 of 12 bugs are found |
 | `fault-test failover` | Passes. Median and worst: 0.91 and 1.30 s after a kill, 1.62 and 2.52 s after a pause. None of 30,152 builds is lost |
 | `fault-test quorum-loss`, `dead-worker` | Pass: none of 8,212 builds is lost, and 1,483 paths run elsewhere within 10.1 s |
@@ -235,3 +237,5 @@ A model that did not write them read the last four corrections. It narrowed the 
 | `07593c1`, simulated logs and the lease model | Stricter. Indexes skip one entry per term, as in Raft, without which the new timers would never run across terms. The model gains two planted bugs |
 | `3922ef1`, `RandomReplay` | As strict. It omits a new field from the text, and its checksum is unchanged |
 | `1bb4e4f`, `QueueMonitorTest` | Stricter: a change lands before the monitor learns that the replay has ended |
+| `b93ab06`, the audit's `restore` driver | Stricter: it only adds a case. The author of the fix was its second reader |
+| `09cd97f`, `FaultScheduleIT`, which failed on 2 cores | As strict about the schedule: every suspicion that begins after its start counts. Earlier ones no longer fail the test, nor satisfy its requirement that some worker is suspected |
