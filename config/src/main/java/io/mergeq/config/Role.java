@@ -1,6 +1,5 @@
 package io.mergeq.config;
 
-import java.util.Arrays;
 import java.util.Locale;
 
 /** What a user may do. */
@@ -11,11 +10,7 @@ public enum Role {
     ADMINISTRATOR;
 
     public static Role parse(String text) {
-        return Arrays.stream(values())
-                .filter(role -> role.toString().equals(text))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "must be one of " + Arrays.toString(values()) + ", but was '" + text + "'"));
+        return Values.parseChoice(text, values());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.mergeq.config;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -73,5 +74,14 @@ public final class Values {
 
     public static String formatDuration(Duration duration) {
         return duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
+    }
+
+    /** Returns the element of {@code choices} whose string form is {@code text}. */
+    static <T> T parseChoice(String text, T[] choices) {
+        return Arrays.stream(choices)
+                .filter(choice -> choice.toString().equals(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "must be one of " + Arrays.toString(choices) + ", but was '" + text + "'"));
     }
 }

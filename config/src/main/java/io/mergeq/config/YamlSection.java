@@ -106,8 +106,15 @@ public final class YamlSection {
 
     /** Returns a path field, resolved against the directory of the file. */
     Path requirePath(String key) {
-        return requireValue(
-                key, text -> file.toAbsolutePath().resolveSibling(text).normalize());
+        return requireValue(key, this::resolvePath);
+    }
+
+    Path resolvePath(String text) {
+        return getFile().resolveSibling(text).normalize();
+    }
+
+    Path getFile() {
+        return file.toAbsolutePath();
     }
 
     /** Returns a git URL field; a relative path is resolved against the directory of the file. */

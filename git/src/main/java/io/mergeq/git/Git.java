@@ -42,6 +42,7 @@ public final class Git {
     private final boolean readsUserConfig;
     private final ResultCheck resultCheck;
     private final @Nullable StallDetector stallDetector;
+    private final List<String> commandPrefix;
 
     /** Receives the result of each command before it is returned. */
     interface ResultCheck {
@@ -50,7 +51,7 @@ public final class Git {
 
     /** Creates a runner that ignores the system's and the user's git configuration. */
     public Git(Path directory) {
-        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {}, null);
+        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {}, null, List.of());
     }
 
     private Git(
@@ -59,13 +60,15 @@ public final class Git {
             Map<String, String> environment,
             boolean readsUserConfig,
             ResultCheck resultCheck,
-            @Nullable StallDetector stallDetector) {
+            @Nullable StallDetector stallDetector,
+            List<String> commandPrefix) {
         this.directory = directory;
         this.timeout = timeout;
         this.environment = environment;
         this.readsUserConfig = readsUserConfig;
         this.resultCheck = resultCheck;
         this.stallDetector = stallDetector;
+        this.commandPrefix = commandPrefix;
     }
 
     /** Returns {@code text} with the user name and password of each URL replaced. */
@@ -74,26 +77,31 @@ public final class Git {
     }
 
     public Git withTimeout(Duration newTimeout) {
-        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck, stallDetector);
+        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck, stallDetector, commandPrefix);
     }
 
     public Git withVariable(String name, String value) {
         Map<String, String> extended = new HashMap<>(environment);
         extended.put(name, value);
-        return new Git(directory, timeout, extended, readsUserConfig, resultCheck, stallDetector);
+        return new Git(directory, timeout, extended, readsUserConfig, resultCheck, stallDetector, commandPrefix);
+    }
+
+    /** Returns a runner that puts the words of {@code prefix}, such as a sandbox's command line, before {@code git}. */
+    public Git withCommandPrefix(List<String> prefix) {
+        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, stallDetector, prefix);
     }
 
     /** Returns a runner that reads the user's configuration, for its credential helpers, proxies and SSH settings. */
     Git withUserConfig() {
-        return new Git(directory, timeout, environment, true, resultCheck, stallDetector);
+        return new Git(directory, timeout, environment, true, resultCheck, stallDetector, commandPrefix);
     }
 
     Git withResultCheck(ResultCheck newCheck) {
-        return new Git(directory, timeout, environment, readsUserConfig, newCheck, stallDetector);
+        return new Git(directory, timeout, environment, readsUserConfig, newCheck, stallDetector, commandPrefix);
     }
 
     Git withStallDetector(StallDetector newDetector) {
-        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, newDetector);
+        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, newDetector, commandPrefix);
     }
 
     /** Runs git, and throws unless it exits with status 0. */
@@ -108,7 +116,8 @@ public final class Git {
 
     /** Runs git with {@code input} on standard input, and returns its result whatever its exit status. */
     public GitResult runUnchecked(String input, List<String> arguments) throws GitException {
-        List<String> command = new ArrayList<>(List.of("git"));
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.add("git");
         command.addAll(FIXED_OPTIONS);
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
