@@ -9,25 +9,45 @@ import java.util.Optional;
  * @param url a git URL or an absolute path
  * @param targetCommand a shell command that prints the target graph; it replaces the repository's targets file
  * @param targetTimeout how long one run of {@code targetCommand} may take
+ * @param codeHost if present, changes come only from its pull requests
  */
-public record RepositoryConfig(String url, Optional<String> targetCommand, Duration targetTimeout) {
+public record RepositoryConfig(
+        String url,
+        Optional<String> targetCommand,
+        Duration targetTimeout,
+        LandingConfig landing,
+        Optional<CodeHostConfig> codeHost) {
     public static final Duration DEFAULT_TARGET_TIMEOUT = Duration.ofMinutes(1);
+
+    public RepositoryConfig(String url, Optional<String> targetCommand, Duration targetTimeout) {
+        this(url, targetCommand, targetTimeout, LandingConfig.DEFAULT, Optional.empty());
+    }
 
     public static RepositoryConfig of(String url) {
         return new RepositoryConfig(url, Optional.empty(), DEFAULT_TARGET_TIMEOUT);
+    }
+
+    public RepositoryConfig withCodeHost(CodeHostConfig newCodeHost, LandingConfig newLanding) {
+        return new RepositoryConfig(url, targetCommand, targetTimeout, newLanding, Optional.of(newCodeHost));
     }
 
     static RepositoryConfig read(YamlSection section) {
         return new RepositoryConfig(
                 section.requireRepositoryUrl("url"),
                 section.findValue("target_command", Values::parseCommand),
-                section.findValue("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT));
+                section.findValue("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT),
+                section.findSection("landing", LandingConfig::read).orElse(LandingConfig.DEFAULT),
+                section.findSection("code_host", CodeHostConfig::read));
     }
 
     YamlDocument toYaml() {
         return new YamlDocument()
                 .putField("url", url)
                 .putFieldIfPresent("target_command", targetCommand)
-                .putField("target_timeout", targetTimeout);
+                .putField("target_timeout", targetTimeout)
+                .putFieldIfPresent(
+                        "landing",
+                        landing.equals(LandingConfig.DEFAULT) ? Optional.empty() : Optional.of(landing.toYaml()))
+                .putFieldIfPresent("code_host", codeHost.map(CodeHostConfig::toYaml));
     }
 }
