@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.mergeq</groupId>
   <artifactId>mergeq-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A speculative merge queue</description>
 
@@ -13,13 +13,16 @@
     <module>planner</module>
     <module>config</module>
     <module>git</module>
+    <module>event-loop</module>
     <module>protocol</module>
     <module>replication</module>
     <module>api</module>
     <module>worker</module>
     <module>coordinator</module>
     <module>simulator</module>
+    <module>verification</module>
     <module>cli</module>
+    <module>fault-tests</module>
     <module>benchmarks</module>
   </modules>
 
@@ -27,6 +30,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <archive.skip>false</archive.skip>
+    <build.directoryName>target</build.directoryName>
     <!-- One test JVM per 8 cores, and at least one. -->
     <test.forkCount>0.125C</test.forkCount>
     <!-- Test JVMs end too soon to repay the CPU time of the optimizing compiler. See journal/first-use-audit.md. -->
@@ -250,9 +254,10 @@
       <properties>
         <maven.test.skip>true</maven.test.skip>
         <archive.skip>true</archive.skip>
+        <build.directoryName>target/quick</build.directoryName>
       </properties>
       <build>
-        <directory>${project.basedir}/target/quick</directory>
+        <directory>${project.basedir}/${build.directoryName}</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

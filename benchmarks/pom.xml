@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mergeq-benchmarks</artifactId>
   <description>JMH and cluster benchmarks</description>
@@ -18,6 +18,11 @@
     <dependency>
       <groupId>io.mergeq</groupId>
       <artifactId>mergeq-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-fault-tests</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

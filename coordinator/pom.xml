@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mergeq-coordinator</artifactId>
   <description>Leader logic, leases, dispatch, history store and HTTP server</description>
@@ -40,6 +40,11 @@
     </dependency>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-event-loop</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -55,7 +60,7 @@
     </dependency>
     <dependency>
       <groupId>io.mergeq</groupId>
-      <artifactId>mergeq-simulator</artifactId>
+      <artifactId>mergeq-verification</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

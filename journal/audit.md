@@ -36,9 +36,9 @@ No run lost a change, landed a wrong one, exceeded the budget or served a stale 
 | --- | --- | --- |
 | A final change showed builds as `cancelling` forever, 262 of 2,028 in one run. The history stores builds as they were at the verdict | System | The response now consults the slot ledger and says `finished`; `ReadRoutesTest` covers it. Such a build's result and finish time are still only in the event log |
 | One of 5,747 reads was a list page that showed a change as pending and a later verdict as final. Pending and final changes were read at different instants | System | The history query now ends at the length that it had when the pending changes were read; `ReadRoutesTest` covers it |
-| Pins remained 45 s after the queue emptied. They belonged to interrupted submissions, and expire after 14 minutes | Document | `docs/git.md` says so. The check now requires a created and deleted pin per change; it does not wait for the expiry |
-| 18 of 155 failed changes had one failed build of their own. The second failure may be a dependent's, which no page said | Checker and document | The check requires two failed builds that include the change, both before the verdict, and still requires a real defect. `docs/builds.md` has the rule |
-| No page said that lost builds can fail a change, or that a mainline check has the head `(mainline)` | Document | Added to `docs/builds.md` and `docs/workers.md` |
+| Pins remained 45 s after the queue emptied. They belonged to interrupted submissions, and expire after 14 minutes | Document | `docs/operators/git.md` says so. The check now requires a created and deleted pin per change; it does not wait for the expiry |
+| 18 of 155 failed changes had one failed build of their own. The second failure may be a dependent's, which no page said | Checker and document | The check requires two failed builds that include the change, both before the verdict, and still requires a real defect. `docs/operators/builds.md` has the rule |
+| No page said that lost builds can fail a change, or that a mainline check has the head `(mainline)` | Document | Added to `docs/operators/builds.md` and `docs/operators/workers.md` |
 | 105 of 482 builds seemed to run about 0.1 s past their slot's release. The queue's clock was 0.11 to 0.15 s behind the wall clock until the next election; nothing promises that they agree | Checker | The release time is now when a client first received the event, from one long poll per coordinator. The tolerance fell from 100 ms to 20 ms |
 | With seed 2, 6 of 128 slots returned about 12 s late before any injected fault. The leader lost its quorum four times in 12 s, and the load average was 117 on 32 cores 80 s later | Environment: P5 assumes a quorum | The check is unchanged. A cluster that is starved of CPU at start is unavailable for tens of seconds |
 | With seed 1 at a load average of 90 to 155, 21 of 60 refunds took over 2 s while the cluster went through four terms in 12 s. In git mode one fault's restarts took 113 s, and the run aborted when a submission had no definite response for 120 s, so its record was not checked | Environment, as above | The limits are unchanged. Whether a longer `election_timeout` keeps a starved cluster available was not measured |
@@ -68,7 +68,7 @@ properties:
 ### Runs
 
 `audit/run` and the simulation shared a 32-core machine, at load averages of 24 to 76. The fault tests used the hardware of
-`docs/promises.md`. The seed is 1 unless stated.
+`docs/internals/promises.md`. The seed is 1 unless stated.
 
 | Run | Commit | Result |
 | --- | --- | --- |
@@ -81,7 +81,7 @@ properties:
 | `fault-test random --seconds 900` | `8adbb5c` | Passes 85 faults |
 | `fault-test git --branches 300` | `d4d5655` | Passes 91 faults |
 | `fault-test failover`, `quorum-loss`, `dead-worker` | `d4d5655` | Pass. Median and worst failover: 1.02 and 1.17 s after a kill, 1.62 and 2.48 s after a pause |
-| The same three | `8adbb5c` | Pass, with the figures of `docs/promises.md` |
+| The same three | `8adbb5c` | Pass, with the figures of `docs/internals/promises.md` |
 | Machines, mixed faults | `a5fcc02` | **Fails** the replay's check: early stamps |
 | Machines, the same faults | `d4d5655` | Passes |
 | Machines, 13 power losses | `d4d5655` | **Fails** `verify`: P5 after a slow restart |
@@ -102,7 +102,7 @@ hour behind during the last 3 power losses of the mixed faults, and during all 1
 | A node that restarted with its clock behind logged and counted old events again | It told replayed events from new ones by the local clock | `d4d5655` skips the events before readiness |
 | `verify` reported a slot that was held for 5.7 s outside a fault and the 15 s after it | The ninth restart took 20 s to its first commit, against 8 s for the first. The elected node needed 11.7 s to become ready, and its followers 4 s. No process ran for a whole snapshot interval, so the replay probably grew, and two coordinators shared 4 cores: alone, restarts took 5 to 8 s | `8adbb5c` saves a snapshot after a long replay, and the same restarts take 7 to 12 s. A node can still win an election before its replay ends |
 | In the last run's git cluster, 72 cases showed a build starting up to 124 ms before the stamp of its funding | Clock drift beyond the tolerance, by inference: all were on one worker, whose releases were also stamped at least 118 ms after its stops. That offset had grown from about 35 ms and 60 ms in earlier runs. Its builds all ended before a client saw their release. The other cluster's records agree: minute by minute, its starts and stops put that machine's clock 108 to 136 ms behind the queue's | The tolerance is unchanged, and the run was not repeated. Synchronize the clocks before each run |
-| Under `random`, the queue lands a fraction of its arrivals | With seed 2, lost builds and those of suspected workers took 57% of the slot time during the faults, and passed builds 17%. One cancelled build held its slot for 355 s; every election restarts the lease timers | Not changed, because P3 rests on that restart. `docs/promises.md` states the cost |
+| Under `random`, the queue lands a fraction of its arrivals | With seed 2, lost builds and those of suspected workers took 57% of the slot time during the faults, and passed builds 17%. One cancelled build held its slot for 355 s; every election restarts the lease timers | Not changed, because P3 rests on that restart. `docs/internals/promises.md` states the cost |
 | The checker raised `KeyError` on the record of a queue that never emptied | It expected a verdict on every landed change | It reports a violation |
 
 ### Review of changes to tests
@@ -219,12 +219,12 @@ This commit fixes that failure. No check changed.
 | --- | --- | --- |
 | After a restore, a change that was landed from its trailer named a passed build whose assumption had not held, or reported "build b0 passed". The mainline was right | System | `3922ef1` names no build. The checker now rejects any other attribution |
 | Every coordinator with a target graph logged a failed warm-up at its start | System | `06089dc` |
-| One id landed twice. It was submitted and landed after the backup, and its branch was then force-pushed. Submitted again after the restore, as `docs/recovery.md` said, it landed the branch's new commit. Both commits had a passing build | System | `b015b51` [refuses the id](lost-change-ids.md). The auditor's first proposal was to let the check accept this case. The second reader found that weaker, and it was withdrawn |
+| One id landed twice. It was submitted and landed after the backup, and its branch was then force-pushed. Submitted again after the restore, as `docs/operators/recovery.md` said, it landed the branch's new commit. Both commits had a passing build | System | `b015b51` [refuses the id](lost-change-ids.md). The auditor's first proposal was to let the check accept this case. The second reader found that weaker, and it was withdrawn |
 | A coordinator that stops on SIGTERM with requests in flight sometimes logs a `NullPointerException` from an exception handler | System | Not changed. No client received status 500. One occurrence was matched to the signal |
 | Four slots seemed to return after 2.0 s. The queue stamped them within 25 ms and kept committing, while every thread of the client stopped for 2 s. A garbage collection of that record takes 0.6 s on an idle machine | Driver, probably its garbage collection | The client runs without the cycle collector. The limit is unchanged |
 | Two upgrade stages of 15 s had no landing. Injected pauses, a broken mainline and rejected pushes blocked landing for 39 s | The new check | A stage waits up to 60 s more. That is looser, and the promise has no time bound |
 | A pin remained for a change that failed on acceptance. It belonged to an attempt that a power loss or a restore had interrupted, and would have expired | Checker | Such a change is exempt. Every other failed change must now have had a pin |
-| A stacked change failed for the defect of an ancestor that had already failed. Its diff included that commit, as `docs/git.md` says | Checker | A change's own files are now those of its branch without those of its parent. Landing such a change is now a violation |
+| A stacked change failed for the defect of an ancestor that had already failed. Its diff included that commit, as `docs/operators/git.md` says | Checker | A change's own files are now those of its branch without those of its parent. Landing such a change is now a violation |
 
 A model that did not write them read the last four corrections. It narrowed the pin exemption, and moved a stage's start to after the restart.
 

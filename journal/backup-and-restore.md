@@ -1,7 +1,7 @@
 # Backup and restore
 
 A restored cluster has forgotten sessions, build ids and landings that the outside world remembers. These decisions come from
-reasoning; the timings are in `docs/storage.md`.
+reasoning; the timings are in `docs/internals/storage.md`.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |

@@ -132,7 +132,7 @@ version led the other, and a follower of each version, with an erased disk, caug
 `submit --wait`, `status`, `explain`, `workers`, `events`, `list`, `statistics` and `controls` worked with new coordinators, and the
 new ones with an old leader. `mergeq verify` found no violation.
 
-On git, the [documented steps](../docs/deployment.md#upgrading) landed each of 8 changes once. So did a run of 20 without the pause,
+On git, the [documented steps](../docs/operators/deployment.md#upgrading) landed each of 8 changes once. So did a run of 20 without the pause,
 but no leader was killed between its push and the record of it, which is the case that the pause prevents.
 
 ## Checked against c6d56b6

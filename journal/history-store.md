@@ -22,7 +22,7 @@ Event expiry is the one deletion, and it would break the superset rule. So reade
 and rows are deleted only when a snapshot is written, up to that snapshot's own position.
 
 ## Numbers
-`docs/storage.md` has the figures at 10 million changes. By itself, moving the write off the state thread cuts the pause
+`docs/internals/storage.md` has the figures at 10 million changes. By itself, moving the write off the state thread cuts the pause
 from the whole save (182 to 224 ms) to 21 to 26 ms. With no pending change the pause was 0.2 ms, so it follows pending
 work. Peak resident memory was 553 MiB at 6.5 million changes, with a 512 MiB heap limit. On a 30 MiB file system, the
 store stopped with "No space left on device" and the file's name.

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.mergeq</groupId>
     <artifactId>mergeq-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>mergeq-worker</artifactId>
   <description>Worker session and build executors</description>
@@ -36,6 +36,11 @@
     <dependency>
       <groupId>io.mergeq</groupId>
       <artifactId>mergeq-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-event-loop</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

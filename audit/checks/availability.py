@@ -3,7 +3,7 @@
 from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
 
-# Twice the worst failover time that docs/testing.md allows.
+# Twice the worst failover time that docs/internals/testing.md allows.
 FAILOVER_TIMEOUT_S = 10
 
 

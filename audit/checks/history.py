@@ -100,7 +100,7 @@ def split_batch(request: Json) -> list[Json]:
 
 
 def list_runs(worker: str, lines: list[Json]) -> list[Json]:
-    """Extends each build_started line with worker, start, stop, result, and the end that docs/workers.md defines."""
+    """Extends each build_started line with worker, start, stop, result, and the end that docs/operators/workers.md defines."""
     runs: list[Json] = []
     running: dict[str, Json] = {}
     lease_deadlines: dict[str, float] = defaultdict(float)

@@ -1,4 +1,4 @@
-"""Backups under load, and the restore of docs/recovery.md after every coordinator has lost its disk."""
+"""Backups under load, and the restore of docs/operators/recovery.md after every coordinator has lost its disk."""
 
 import json
 import shutil

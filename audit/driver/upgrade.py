@@ -1,4 +1,4 @@
-"""The rolling upgrade of docs/deployment.md, with faults while the versions are mixed."""
+"""The rolling upgrade of docs/operators/deployment.md, with faults while the versions are mixed."""
 
 import signal
 import subprocess

@@ -1,9 +1,9 @@
 package io.mergeq.api;
 
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildState;
-import io.mergeq.core.CancelReason;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import java.util.regex.Pattern;
 
 /**

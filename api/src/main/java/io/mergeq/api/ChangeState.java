@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.FinalState;
 
 /** The state of an accepted change. */
 public enum ChangeState {

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.HoldReason;
+import io.mergeq.core.mainline.HoldReason;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.HoldReason;
+import io.mergeq.core.mainline.HoldReason;
 
 /** Describes why a change is held. */
 public final class HoldText {

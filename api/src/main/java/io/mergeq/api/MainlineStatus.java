@@ -1,9 +1,9 @@
 package io.mergeq.api;
 
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineBreakage;
-import io.mergeq.core.MainlineRewrite;
 import io.mergeq.core.MainlineView;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineRewrite;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.BuildKind;
+import io.mergeq.core.ledger.BuildKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.LandingPause;
+import io.mergeq.core.queue.LandingPause;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.mergeq.api;
 
-import io.mergeq.core.FailureReason;
+import io.mergeq.core.queue.FailureReason;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -32,7 +32,6 @@ final class CommandRegistry {
 
         // Verification
         CLASS_NAMES.put("verify", "verify.VerifyCommand");
-        CLASS_NAMES.put("fault-test", "faults.FaultTestCommand");
 
         // Operation
         CLASS_NAMES.put("pause", "client.PauseCommand");

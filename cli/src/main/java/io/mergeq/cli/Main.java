@@ -41,6 +41,11 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         root.getCommandSpec().version("mergeq " + Main.class.getPackage().getImplementationVersion());
         CommandRegistry.addCommands(root, arguments.length == 0 ? "" : arguments[0]);
+        return configureCommandLine(root);
+    }
+
+    /** Applies the output encoding, error messages and exit statuses of {@code mergeq} to {@code root}. */
+    public static CommandLine configureCommandLine(CommandLine root) {
         ErrorHandler errorHandler = new ErrorHandler();
         return root.setExpandAtFiles(false)
                 .setExecutionStrategy(Main::executeCommand)

@@ -28,7 +28,7 @@ class MainTest {
 
     @Test
     void documentsAndCompletesEveryCommand() throws IOException {
-        String manual = Files.readString(Path.of("../docs/cli.md"));
+        String manual = Files.readString(Path.of("../docs/engineers/cli.md"));
         String script = runCommand("completion").assertSuccess().standardOutput();
         for (String name : Main.createCommandLine().getSubcommands().keySet()) {
             assertThat(manual).contains("`" + name + "`");

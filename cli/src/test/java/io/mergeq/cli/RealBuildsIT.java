@@ -13,7 +13,7 @@ import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Timings;
-import io.mergeq.core.BuildResult;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.net.URI;

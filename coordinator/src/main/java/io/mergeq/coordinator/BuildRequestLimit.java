@@ -1,7 +1,7 @@
 package io.mergeq.coordinator;
 
 import com.google.common.base.Utf8;
-import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.git.GitChange;
 import java.util.Optional;
 

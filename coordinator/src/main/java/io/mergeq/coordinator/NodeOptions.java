@@ -4,7 +4,6 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Peer;
 import io.mergeq.config.Timings;
-import io.mergeq.coordinator.control.ControlSettings;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.RaftLogOptions;

@@ -4,7 +4,7 @@ import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.LogStateMachine;

@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts a branch, supersedes its earlier change and records a merge failure, all in one transition. */

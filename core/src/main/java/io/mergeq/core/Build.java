@@ -1,5 +1,11 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;

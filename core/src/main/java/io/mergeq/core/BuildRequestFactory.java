@@ -1,5 +1,11 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,24 +1,66 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An input of the state machine. An {@code actor} is the authenticated principal that issued the command. */
 public sealed interface Command {
+    <X extends Exception> void accept(CommandVisitor<X> visitor) throws X;
+
+    /** Returns the first {@link RulesVersion} whose coordinators all understand this command. It is not logged before. */
+    default int getMinRulesVersion() {
+        return RulesVersion.V1;
+    }
+
     /** The commands about a git remote, which {@link MainlineCommand} declares. */
     sealed interface RepositoryCommand extends Command permits MainlineCommand {}
 
     /** Sets the first budget. It has no effect on a queue that is already initialized. */
-    record InitializeQueue(int budget) implements Command {}
+    record InitializeQueue(int budget) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Raises the {@link RulesVersion}. It has no effect if the queue already has {@code version} or a later one. */
+    record RaiseRulesVersion(int version) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Accepts a change. A retry with the same id and digest succeeds without effect. */
-    record SubmitChange(Submission submission) implements Command {}
+    record SubmitChange(Submission submission) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Accepts a branch of the repository, unless its analysis is stale. */
-    record SubmitBranch(BranchSubmission branch) implements Command {}
+    record SubmitBranch(BranchSubmission branch) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Withdraws a change. Only its submitter or an administrator may. A retry succeeds without effect. */
-    record CancelChange(ChangeId change, String actor, boolean administrator) implements Command {}
+    record CancelChange(ChangeId change, String actor, boolean administrator) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /**
      * Charges a slot, and assigns a build id and a worker session.
@@ -30,16 +72,36 @@ public sealed interface Command {
         public FundBuild {
             assumesNotLanded = List.copyOf(assumesNotLanded);
         }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     /** Requests that a running build stop. Its slot stays charged until {@link FinishBuild}. */
-    record PreemptBuild(BuildId build) implements Command {}
+    record PreemptBuild(BuildId build) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Reports that a build has stopped or will never start, and releases its slot. */
-    record FinishBuild(BuildId build, SessionId session, BuildReport report) implements Command {}
+    record FinishBuild(BuildId build, SessionId session, BuildReport report) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. */
-    record FailChange(ChangeId change, @Nullable ChangeId conflictsWith) implements Command {}
+    record FailChange(ChangeId change, @Nullable ChangeId conflictsWith) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Opens a worker session. It has no effect on a session that is open, and is rejected for a recently closed one. */
     record OpenSession(SessionId session, String workerName, int slotCount, long leaseMs) implements Command {
@@ -47,10 +109,20 @@ public sealed interface Command {
         public OpenSession(SessionId session, String workerName, int slotCount) {
             this(session, workerName, slotCount, 0);
         }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     /** Sets or clears suspicion. Suspicion makes the session's builds cancelling; they stay charged. */
-    record SetSessionSuspected(SessionId session, boolean suspected) implements Command {}
+    record SetSessionSuspected(SessionId session, boolean suspected) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /**
      * Closes a session whose builds have all stopped, by lease expiry or shutdown, and releases them as lost.
@@ -61,6 +133,11 @@ public sealed interface Command {
         public CloseSession(SessionId session) {
             this(session, null);
         }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     /** An operator's change of one setting. */
@@ -69,19 +146,41 @@ public sealed interface Command {
 
         /** Returns a name that is equal for the controls that can undo each other. */
         String getSettingName();
+
+        <X extends Exception> void accept(ControlVisitor<X> visitor) throws X;
+
+        @Override
+        default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     /**
      * Applies {@code control} unless its setting was set after the client read {@code observedVersion} from
      * {@link QueueView#getControlVersion}. A retry succeeds without effect.
      */
-    record ApplyControl(Control control, long observedVersion) implements Command {}
+    record ApplyControl(Control control, long observedVersion) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return control.getMinRulesVersion();
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Sets the requested budget. A lower one takes effect as slots are released. */
     record SetBudget(int budget, String actor) implements Control {
         @Override
         public String getSettingName() {
             return "the budget";
+        }
+
+        @Override
+        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 
@@ -90,12 +189,22 @@ public sealed interface Command {
         public String getSettingName() {
             return "the landing pause";
         }
+
+        @Override
+        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     record ResumeLanding(String actor) implements Control {
         @Override
         public String getSettingName() {
             return "the landing pause";
+        }
+
+        @Override
+        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 
@@ -105,12 +214,22 @@ public sealed interface Command {
         public String getSettingName() {
             return "the drain state of worker " + workerName;
         }
+
+        @Override
+        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     record SetChangeUrgent(ChangeId change, boolean urgent, String actor) implements Control {
         @Override
         public String getSettingName() {
             return "the urgency of change " + change;
+        }
+
+        @Override
+        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+            visitor.visit(this);
         }
     }
 }

@@ -3,10 +3,11 @@ package io.mergeq.core;
 import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_WORKER;
 
+import io.mergeq.core.queue.LandingPause;
 import java.util.List;
 
 /** Applies operator controls. Each use emits an event that names its actor. */
-final class ControlManager {
+final class ControlManager implements ControlVisitor<CommandRejectedException> {
     private final QueueState state;
     private final VerdictManager verdicts;
 
@@ -36,41 +37,31 @@ final class ControlManager {
                                 + request.observedVersion());
             }
         }
-        applyControl(request.control());
+        request.control().accept(this);
         state.controlLog = state.controlLog.withRequest(request);
     }
 
-    void applyControl(Command.Control control) throws CommandRejectedException {
-        if (control instanceof Command.SetBudget budget) {
-            setBudget(budget);
-        } else if (control instanceof Command.PauseLanding pause) {
-            pauseLanding(pause);
-        } else if (control instanceof Command.ResumeLanding resume) {
-            resumeLanding(resume);
-        } else if (control instanceof Command.SetWorkerDrained drain) {
-            setWorkerDrained(drain);
-        } else {
-            setChangeUrgent((Command.SetChangeUrgent) control);
-        }
-    }
-
-    private void setBudget(Command.SetBudget command) throws CommandRejectedException {
+    @Override
+    public void visit(Command.SetBudget command) throws CommandRejectedException {
         applyBudget(command.budget());
         state.events.add(new QueueEvent.BudgetChanged(command.budget(), command.actor()));
     }
 
-    private void pauseLanding(Command.PauseLanding command) {
+    @Override
+    public void visit(Command.PauseLanding command) {
         state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs);
         state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor()));
     }
 
-    private void resumeLanding(Command.ResumeLanding command) {
+    @Override
+    public void visit(Command.ResumeLanding command) {
         state.landingPause = null;
         state.events.add(new QueueEvent.LandingResumed(command.actor()));
         state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
     }
 
-    private void setWorkerDrained(Command.SetWorkerDrained command) throws CommandRejectedException {
+    @Override
+    public void visit(Command.SetWorkerDrained command) throws CommandRejectedException {
         String name = command.workerName();
         if (!state.ledger.getDrainedWorkers().contains(name)
                 && state.ledger.getSessions().stream()
@@ -81,7 +72,8 @@ final class ControlManager {
         state.events.add(new QueueEvent.WorkerDrainChanged(name, command.drained(), command.actor()));
     }
 
-    private void setChangeUrgent(Command.SetChangeUrgent command) throws CommandRejectedException {
+    @Override
+    public void visit(Command.SetChangeUrgent command) throws CommandRejectedException {
         state.requirePendingOrHeldChange(command.change()).urgent = command.urgent();
         state.events.add(new QueueEvent.UrgencyChanged(command.change(), command.urgent(), command.actor()));
     }

@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,5 +1,12 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 
 /** Estimates heap usage from the parts whose size a client controls. No transition depends on an estimate. */

@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;

@@ -4,6 +4,14 @@ import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.STALE_MAINLINE;
 
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Verdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies landing intents, and the moves of the mainline that others make. At most one intent is open. */
-final class LandingManager {
+final class LandingManager implements MainlineCommandVisitor<CommandRejectedException> {
     private final QueueState state;
     private final MainlineState mainline;
     private final BuildManager builds;
@@ -29,23 +37,42 @@ final class LandingManager {
         this.checker = checker;
     }
 
-    void applyCommand(MainlineCommand command) throws CommandRejectedException {
-        if (command instanceof MainlineCommand.UpdateMainline update) {
-            updateMainline(update);
-        } else if (command instanceof MainlineCommand.BeginLanding begin) {
-            beginLanding(begin.intent());
-        } else if (command instanceof MainlineCommand.CompleteLanding complete) {
-            LandingIntent intent = closeIntent(complete.intentId());
-            mainline.commit = intent.getTipCommit();
-            intent.members().forEach(member -> landChange(member, /* withoutBuild= */ false));
-        } else if (command instanceof MainlineCommand.AbandonLanding abandon) {
-            closeIntent(abandon.intentId());
-            state.events.add(new MainlineEvent.LandingAbandoned(abandon.intentId(), abandon.reason()));
-        } else if (command instanceof MainlineCommand.RejectChange reject) {
-            rejectChange(reject);
-        } else if (command instanceof MainlineCommand.SetRemoteError error) {
-            mainline.remoteError = error.message();
-        } else if (command instanceof MainlineCommand.RecheckMainline && mainline.check == null) {
+    @Override
+    public void visit(MainlineCommand.UpdateMainline update) throws CommandRejectedException {
+        updateMainline(update);
+    }
+
+    @Override
+    public void visit(MainlineCommand.BeginLanding begin) throws CommandRejectedException {
+        beginLanding(begin.intent());
+    }
+
+    @Override
+    public void visit(MainlineCommand.CompleteLanding complete) throws CommandRejectedException {
+        LandingIntent intent = closeIntent(complete.intentId());
+        mainline.commit = intent.getTipCommit();
+        intent.members().forEach(member -> landChange(member, /* withoutBuild= */ false));
+    }
+
+    @Override
+    public void visit(MainlineCommand.AbandonLanding abandon) throws CommandRejectedException {
+        closeIntent(abandon.intentId());
+        state.events.add(new MainlineEvent.LandingAbandoned(abandon.intentId(), abandon.reason()));
+    }
+
+    @Override
+    public void visit(MainlineCommand.RejectChange reject) throws CommandRejectedException {
+        rejectChange(reject);
+    }
+
+    @Override
+    public void visit(MainlineCommand.SetRemoteError error) throws CommandRejectedException {
+        mainline.remoteError = error.message();
+    }
+
+    @Override
+    public void visit(MainlineCommand.RecheckMainline recheck) throws CommandRejectedException {
+        if (mainline.check == null) {
             checker.requestRecheck();
         }
     }

@@ -1,5 +1,10 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,9 +1,20 @@
 package io.mergeq.core;
 
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader reports about the git remote. Each names the state that it expects, so a late one is rejected. */
 public sealed interface MainlineCommand extends Command.RepositoryCommand {
+    <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X;
+
+    @Override
+    default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+        visitor.visit(this);
+    }
+
     /**
      * Records a new tip. After the first one, changes land only through intents.
      *
@@ -17,24 +28,59 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         public UpdateMainline(MainlineUpdate update, long expectedSequence) {
             this(update, expectedSequence, false);
         }
+
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
     }
 
     /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
-    record BeginLanding(LandingIntent intent) implements MainlineCommand {}
+    record BeginLanding(LandingIntent intent) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Lands the members of an intent whose push took effect. */
-    record CompleteLanding(String intentId) implements MainlineCommand {}
+    record CompleteLanding(String intentId) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Closes an intent whose push can no longer take effect. Its members stay pending. */
-    record AbandonLanding(String intentId, String reason) implements MainlineCommand {}
+    record AbandonLanding(String intentId, String reason) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Fails a change without dependencies that cannot be merged with or pushed onto {@code mainlineCommit}. */
     record RejectChange(ChangeId change, String mainlineCommit, FailureReason reason, String message)
-            implements MainlineCommand {}
+            implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Records why the remote cannot be used, or with null that it can. */
-    record SetRemoteError(@Nullable String message) implements MainlineCommand {}
+    record SetRemoteError(@Nullable String message) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 
     /** Builds a broken mainline again, in case the cause was outside the repository. */
-    record RecheckMainline() implements MainlineCommand {}
+    record RecheckMainline() implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
 }

@@ -1,5 +1,10 @@
 package io.mergeq.core;
 
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.mainline.MainlineSnapshot;
+import io.mergeq.core.queue.ChangeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

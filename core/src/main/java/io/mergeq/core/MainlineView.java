@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,13 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

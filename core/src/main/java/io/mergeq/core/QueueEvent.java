@@ -1,36 +1,117 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+
 /** An immutable output of the state machine. No event reaches a {@link Payload}. */
 public sealed interface QueueEvent {
+    void accept(QueueEventVisitor visitor);
+
     /** The events about a git remote, which {@link MainlineEvent} declares. */
     sealed interface RepositoryEvent extends QueueEvent permits MainlineEvent {}
 
-    record QueueInitialized(int budget) implements QueueEvent {}
+    record QueueInitialized(int budget) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record ChangeAccepted(ChangeSpec spec, long sequence) implements QueueEvent {}
+    record ChangeAccepted(ChangeSpec spec, long sequence) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record ChangeResolved(ChangeOutcome outcome) implements QueueEvent {}
+    record ChangeResolved(ChangeOutcome outcome) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record BuildFunded(BuildSpec build) implements QueueEvent {}
+    record BuildFunded(BuildSpec build) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record BuildCancelRequested(BuildSpec build, CancelReason reason) implements QueueEvent {}
+    record BuildCancelRequested(BuildSpec build, CancelReason reason) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
     /** The build's slot is released. */
-    record BuildFinished(BuildSpec build, BuildReport report) implements QueueEvent {}
+    record BuildFinished(BuildSpec build, BuildReport report) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record SessionOpened(WorkerSession session) implements QueueEvent {}
+    record SessionOpened(WorkerSession session) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record SessionSuspicionChanged(WorkerSession session) implements QueueEvent {}
+    record SessionSuspicionChanged(WorkerSession session) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record SessionClosed(WorkerSession session) implements QueueEvent {}
+    record SessionClosed(WorkerSession session) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record BudgetChanged(int budget, String actor) implements QueueEvent {}
+    record BudgetChanged(int budget, String actor) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record LandingPaused(String reason, String actor) implements QueueEvent {}
+    record LandingPaused(String reason, String actor) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record LandingResumed(String actor) implements QueueEvent {}
+    record LandingResumed(String actor) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record WorkerDrainChanged(String workerName, boolean drained, String actor) implements QueueEvent {}
+    record WorkerDrainChanged(String workerName, boolean drained, String actor) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 
-    record UrgencyChanged(ChangeId change, boolean urgent, String actor) implements QueueEvent {}
+    record UrgencyChanged(ChangeId change, boolean urgent, String actor) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 }

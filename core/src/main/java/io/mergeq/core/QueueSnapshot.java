@@ -1,5 +1,14 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineSnapshot;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param orphanedBuilds the cancelling builds whose heads are final
  */
 public record QueueSnapshot(
+        int rulesVersion,
         boolean initialized,
         ControlLog controlLog,
         long timeMs,
@@ -39,6 +49,7 @@ public record QueueSnapshot(
     /** Returns this state without the closed sessions, and with no future build id below {@code minBuildId}. */
     public QueueSnapshot withNewEpoch(long minBuildId) {
         return new QueueSnapshot(
+                rulesVersion,
                 initialized,
                 controlLog,
                 timeMs,

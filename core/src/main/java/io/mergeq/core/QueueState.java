@@ -3,6 +3,15 @@ package io.mergeq.core;
 import static io.mergeq.core.Rejection.Reason.CHANGE_FINAL;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_CHANGE;
 
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,6 +46,7 @@ final class QueueState implements QueueView {
 
     ControlLog controlLog = ControlLog.EMPTY;
     boolean initialized;
+    int rulesVersion;
     long timeMs;
     long nextSequence;
     long nextBuildId = 1;
@@ -45,8 +55,23 @@ final class QueueState implements QueueView {
     @Nullable
     LandingPause landingPause;
 
-    QueueState(ChangeHistory history) {
+    QueueState(ChangeHistory history, int rulesVersion) {
         this.history = history;
+        raiseRulesVersion(rulesVersion);
+    }
+
+    /** Throws an unchecked exception for unknown rules: a rejection would make this replica diverge from the others. */
+    void raiseRulesVersion(int version) {
+        if (version > RulesVersion.LATEST) {
+            throw new IllegalStateException("the queue has rules_version " + version
+                    + ", but this release supports at most " + RulesVersion.LATEST + "; upgrade this coordinator");
+        }
+        rulesVersion = Math.max(rulesVersion, version);
+    }
+
+    @Override
+    public int getRulesVersion() {
+        return rulesVersion;
     }
 
     @Override

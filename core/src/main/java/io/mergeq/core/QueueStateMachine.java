@@ -1,5 +1,11 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +29,16 @@ public final class QueueStateMachine implements SubmissionView {
     private final BuildRequestFactory buildRequests;
     private final MainlineChecker checker;
     private final LandingManager landings;
+    private final Dispatcher dispatcher = new Dispatcher();
 
-    /** Creates an empty queue with a budget of 0. */
+    /** Creates an empty queue with a budget of 0 and the latest rules. */
     public QueueStateMachine(ChangeHistory history) {
-        this(new QueueState(history));
+        this(history, RulesVersion.LATEST);
+    }
+
+    /** Creates an empty queue with a budget of 0. A replicated log starts at {@link RulesVersion#V1}. */
+    public QueueStateMachine(ChangeHistory history, int rulesVersion) {
+        this(new QueueState(history, rulesVersion));
     }
 
     private QueueStateMachine(QueueState state) {
@@ -83,8 +95,12 @@ public final class QueueStateMachine implements SubmissionView {
     /** Applies {@code command} at {@code timeMs}, or at the queue's current time if that is later. */
     public Transition applyCommand(long timeMs, Command command) {
         state.timeMs = Math.max(state.timeMs, timeMs);
+        Rejection unsupported = RulesVersion.findRejection(command, state.rulesVersion);
+        if (unsupported != null) {
+            return new Transition(state.timeMs, List.of(), unsupported);
+        }
         try {
-            dispatchCommand(command);
+            command.accept(dispatcher);
         } catch (CommandRejectedException exception) {
             return new Transition(state.timeMs, List.of(), exception.toRejection());
         }
@@ -96,37 +112,80 @@ public final class QueueStateMachine implements SubmissionView {
         return new Transition(state.timeMs, events, null);
     }
 
-    private void dispatchCommand(Command command) throws CommandRejectedException {
-        if (command instanceof Command.FundBuild fund) {
+    private final class Dispatcher implements CommandVisitor<CommandRejectedException> {
+        @Override
+        public void visit(Command.FundBuild fund) throws CommandRejectedException {
             builds.fundBuild(fund);
-        } else if (command instanceof Command.FinishBuild finish) {
+        }
+
+        @Override
+        public void visit(Command.FinishBuild finish) throws CommandRejectedException {
             sessions.applyReport(finish);
-        } else if (command instanceof Command.SubmitChange submit) {
+        }
+
+        @Override
+        public void visit(Command.SubmitChange submit) throws CommandRejectedException {
             submissions.submitChange(submit.submission());
-        } else if (command instanceof Command.SubmitBranch submit) {
+        }
+
+        @Override
+        public void visit(Command.SubmitBranch submit) throws CommandRejectedException {
             branches.submitBranch(submit.branch());
-        } else if (command instanceof Command.PreemptBuild preempt) {
+        }
+
+        @Override
+        public void visit(Command.PreemptBuild preempt) throws CommandRejectedException {
             builds.preemptBuild(preempt.build());
-        } else if (command instanceof Command.FailChange fail) {
+        }
+
+        @Override
+        public void visit(Command.FailChange fail) throws CommandRejectedException {
             verdicts.failChange(fail);
-        } else if (command instanceof Command.CancelChange cancel) {
+        }
+
+        @Override
+        public void visit(Command.CancelChange cancel) throws CommandRejectedException {
             submissions.cancelChange(cancel);
-        } else if (command instanceof Command.OpenSession open) {
+        }
+
+        @Override
+        public void visit(Command.OpenSession open) throws CommandRejectedException {
             sessions.openSession(open);
-        } else if (command instanceof Command.SetSessionSuspected suspicion) {
+        }
+
+        @Override
+        public void visit(Command.SetSessionSuspected suspicion) throws CommandRejectedException {
             sessions.setSessionSuspected(suspicion.session(), suspicion.suspected());
-        } else if (command instanceof Command.CloseSession close) {
+        }
+
+        @Override
+        public void visit(Command.CloseSession close) throws CommandRejectedException {
             sessions.closeSession(close);
-        } else if (command instanceof Command.InitializeQueue initialize) {
+        }
+
+        @Override
+        public void visit(Command.InitializeQueue initialize) throws CommandRejectedException {
             controls.initializeQueue(initialize.budget());
-        } else if (command instanceof MainlineCommand mainline) {
-            landings.applyCommand(mainline);
-        } else if (command instanceof Command.ApplyControl request) {
+        }
+
+        @Override
+        public void visit(Command.RaiseRulesVersion raise) throws CommandRejectedException {
+            state.raiseRulesVersion(raise.version());
+        }
+
+        @Override
+        public void visit(MainlineCommand mainline) throws CommandRejectedException {
+            mainline.accept(landings);
+        }
+
+        @Override
+        public void visit(Command.ApplyControl request) throws CommandRejectedException {
             controls.applyRequest(request);
-        } else if (command instanceof Command.Control control) {
-            controls.applyControl(control);
-        } else {
-            throw new IllegalArgumentException("unsupported command " + command);
+        }
+
+        @Override
+        public void visit(Command.Control control) throws CommandRejectedException {
+            control.accept(controls);
         }
     }
 }

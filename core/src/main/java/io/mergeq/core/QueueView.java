@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.LandingPause;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface QueueView {
     /** Returns the time of the latest command. */
     long getTimeMs();
+
+    /** Returns the {@link RulesVersion} under which the next command is applied. */
+    int getRulesVersion();
 
     /** Returns the number of {@link Command.ApplyControl} commands that took effect. */
     long getControlVersion();

@@ -4,6 +4,11 @@ import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_BUILD;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_SESSION;
 
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,5 +1,10 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

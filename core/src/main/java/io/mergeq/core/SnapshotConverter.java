@@ -1,5 +1,11 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,6 +34,7 @@ final class SnapshotConverter {
                 .map(Build::getRecord)
                 .toList();
         return new QueueSnapshot(
+                state.rulesVersion,
                 state.initialized,
                 state.controlLog,
                 state.timeMs,
@@ -46,7 +53,7 @@ final class SnapshotConverter {
     }
 
     static QueueState restoreState(QueueSnapshot snapshot, ChangeHistory history) {
-        QueueState state = new QueueState(history);
+        QueueState state = new QueueState(history, snapshot.rulesVersion());
         state.initialized = snapshot.initialized();
         state.controlLog = snapshot.controlLog();
         state.timeMs = snapshot.timeMs();

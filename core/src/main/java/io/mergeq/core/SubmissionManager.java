@@ -4,6 +4,13 @@ import static io.mergeq.core.Rejection.Reason.CONFLICTING_CONTENT;
 import static io.mergeq.core.Rejection.Reason.PERMISSION_DENIED;
 import static io.mergeq.core.Rejection.Reason.UNKNOWN_PARENT;
 
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
+
 /** Accepts and withdraws changes, idempotently. */
 final class SubmissionManager {
     private final QueueState state;

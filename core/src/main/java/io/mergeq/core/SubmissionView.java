@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.UndecidedChanges;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

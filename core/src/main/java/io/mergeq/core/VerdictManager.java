@@ -2,6 +2,18 @@ package io.mergeq.core;
 
 import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;

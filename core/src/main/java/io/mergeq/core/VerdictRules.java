@@ -1,5 +1,13 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.queue.InMemoryChangeHistory;
 import org.junit.jupiter.api.Test;
 
 class ControlRequestTest {

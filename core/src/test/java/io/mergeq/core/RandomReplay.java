@@ -1,5 +1,15 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.InMemoryChangeHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,11 +25,11 @@ final class RandomReplay {
     private static final int STEP_COUNT = 500;
 
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V1);
     private final QueueView queue = machine.getView();
     private final SplittableRandom random;
     private final Consumer<String> output;
-    private QueueStateMachine restoredMachine = new QueueStateMachine(history);
+    private QueueStateMachine restoredMachine = new QueueStateMachine(history, RulesVersion.V1);
 
     private RandomReplay(long seed, Consumer<String> output) {
         this.random = new SplittableRandom(seed);

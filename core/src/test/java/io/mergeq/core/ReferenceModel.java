@@ -2,6 +2,18 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Verdict;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,6 +2,11 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,21 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.util.Arrays;
 import java.util.List;
 

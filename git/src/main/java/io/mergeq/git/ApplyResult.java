@@ -1,10 +1,10 @@
 package io.mergeq.git;
 
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.MergeFailure;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.mergeq.git;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

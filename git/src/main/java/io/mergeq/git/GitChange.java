@@ -1,6 +1,6 @@
 package io.mergeq.git;
 
-import io.mergeq.core.Payload;
+import io.mergeq.core.queue.Payload;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,6 +1,6 @@
 package io.mergeq.git;
 
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -1,7 +1,7 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.adaptive.AdaptivePlanner;
 import io.mergeq.planner.baseline.BestFirstPlanner;
 import io.mergeq.planner.baseline.QueueOrderPlanner;

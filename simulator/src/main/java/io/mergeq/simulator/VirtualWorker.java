@@ -1,11 +1,11 @@
 package io.mergeq.simulator;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
 import io.mergeq.core.Command;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.worker.simulated.SimulatedBuild;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
 import java.util.function.Consumer;
 
 /**

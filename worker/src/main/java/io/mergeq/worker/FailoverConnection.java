@@ -1,6 +1,6 @@
 package io.mergeq.worker;
 
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.function.Consumer;

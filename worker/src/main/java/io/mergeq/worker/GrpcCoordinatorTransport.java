@@ -6,7 +6,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.WorkerConfig;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.SessionProto;

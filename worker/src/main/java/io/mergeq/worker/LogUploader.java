@@ -2,8 +2,8 @@ package io.mergeq.worker;
 
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildResult;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;

@@ -1,9 +1,9 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

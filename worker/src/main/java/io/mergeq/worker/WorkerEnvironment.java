@@ -1,7 +1,7 @@
 package io.mergeq.worker;
 
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.EventLoop;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 

@@ -2,7 +2,7 @@ package io.mergeq.worker;
 
 import com.google.common.io.Closer;
 import io.mergeq.config.WorkerConfig;
-import io.mergeq.protocol.loop.ThreadEventLoop;
+import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;

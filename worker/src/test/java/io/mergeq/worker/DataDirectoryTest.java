@@ -2,11 +2,11 @@ package io.mergeq.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.VirtualEventLoop;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.VirtualEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.mergeq.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.BuildResult;
-import io.mergeq.protocol.loop.VirtualEventLoop;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.loop.VirtualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

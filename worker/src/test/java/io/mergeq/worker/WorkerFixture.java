@@ -1,13 +1,13 @@
 package io.mergeq.worker;
 
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.Payload;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.VirtualEventLoop;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.ArrayList;

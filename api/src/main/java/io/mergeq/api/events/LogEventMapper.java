@@ -1,82 +1,131 @@
 package io.mergeq.api.events;
 
 import io.mergeq.api.ApiJson;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
-import io.mergeq.core.Verdict;
-import io.mergeq.core.WorkerSession;
+import io.mergeq.core.QueueEventVisitor;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Verdict;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates log events from the state machine's events, and from other log events. */
-final class LogEventMapper {
+final class LogEventMapper implements QueueEventVisitor {
+    private @Nullable LogEvent result;
+
     private LogEventMapper() {}
 
     static LogEvent mapEvent(QueueEvent event) {
-        if (event instanceof QueueEvent.BuildFunded funded) {
-            BuildSpec build = funded.build();
-            return new LogEvent.BuildFunded(
-                    build.id().toString(),
-                    build.head().value(),
-                    ApiJson.formatEnum(build.kind()),
-                    mapAll(build.assumesLanded(), ChangeId::value),
-                    mapAll(build.assumesNotLanded(), ChangeId::value),
-                    build.session().value(),
-                    build.workerName());
-        } else if (event instanceof QueueEvent.BuildCancelRequested request) {
-            BuildSpec build = request.build();
-            return new LogEvent.BuildCancelRequested(
-                    build.id().toString(), build.head().value(), ApiJson.formatEnum(request.reason()));
-        } else if (event instanceof QueueEvent.BuildFinished finished) {
-            BuildSpec build = finished.build();
-            BuildReport report = finished.report();
-            return new LogEvent.BuildFinished(
-                    build.id().toString(),
-                    build.head().value(),
-                    ApiJson.formatEnum(report.result()),
-                    report.result() == BuildResult.FAILED ? report.failedTargets() : null,
-                    report.message().isEmpty() ? null : report.message());
-        } else if (event instanceof QueueEvent.ChangeAccepted accepted) {
-            ChangeSpec spec = accepted.spec();
-            return new LogEvent.ChangeAccepted(
-                    spec.id().value(), spec.author(), spec.targets(), mapNullable(spec.parent(), ChangeId::value));
-        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-            return mapVerdict(
-                    resolved.outcome().spec().id().value(), resolved.outcome().verdict());
-        } else if (event instanceof QueueEvent.QueueInitialized initialized) {
-            return new LogEvent.QueueInitialized(initialized.budget());
-        } else if (event instanceof QueueEvent.BudgetChanged changed) {
-            return new LogEvent.BudgetChanged(changed.budget(), changed.actor());
-        } else if (event instanceof QueueEvent.SessionOpened opened) {
-            WorkerSession session = opened.session();
-            return new LogEvent.SessionOpened(session.id().value(), session.workerName(), session.slotCount());
-        } else if (event instanceof QueueEvent.SessionSuspicionChanged changed) {
-            WorkerSession session = changed.session();
-            return new LogEvent.SessionSuspicionChanged(
-                    session.id().value(), session.workerName(), session.suspected());
-        } else if (event instanceof QueueEvent.SessionClosed closed) {
-            WorkerSession session = closed.session();
-            return new LogEvent.SessionClosed(session.id().value(), session.workerName());
-        } else if (event instanceof QueueEvent.LandingPaused paused) {
-            return new LogEvent.LandingPaused(paused.reason(), paused.actor());
-        } else if (event instanceof QueueEvent.LandingResumed resumed) {
-            return new LogEvent.LandingResumed(resumed.actor());
-        } else if (event instanceof QueueEvent.WorkerDrainChanged changed) {
-            return new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
-        } else if (event instanceof QueueEvent.UrgencyChanged changed) {
-            return new LogEvent.UrgencyChanged(changed.change().value(), changed.urgent(), changed.actor());
-        } else if (event instanceof MainlineEvent mainline) {
-            return MainlineEventMapper.mapEvent(mainline);
-        }
-        throw new IllegalArgumentException("unsupported event " + event);
+        LogEventMapper mapper = new LogEventMapper();
+        event.accept(mapper);
+        return Objects.requireNonNull(mapper.result);
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildFunded funded) {
+        BuildSpec build = funded.build();
+        result = new LogEvent.BuildFunded(
+                build.id().toString(),
+                build.head().value(),
+                ApiJson.formatEnum(build.kind()),
+                mapAll(build.assumesLanded(), ChangeId::value),
+                mapAll(build.assumesNotLanded(), ChangeId::value),
+                build.session().value(),
+                build.workerName());
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildCancelRequested request) {
+        BuildSpec build = request.build();
+        result = new LogEvent.BuildCancelRequested(
+                build.id().toString(), build.head().value(), ApiJson.formatEnum(request.reason()));
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildFinished finished) {
+        BuildSpec build = finished.build();
+        BuildReport report = finished.report();
+        result = new LogEvent.BuildFinished(
+                build.id().toString(),
+                build.head().value(),
+                ApiJson.formatEnum(report.result()),
+                report.result() == BuildResult.FAILED ? report.failedTargets() : null,
+                report.message().isEmpty() ? null : report.message());
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeAccepted accepted) {
+        ChangeSpec spec = accepted.spec();
+        result = new LogEvent.ChangeAccepted(
+                spec.id().value(), spec.author(), spec.targets(), mapNullable(spec.parent(), ChangeId::value));
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeResolved resolved) {
+        result = mapVerdict(
+                resolved.outcome().spec().id().value(), resolved.outcome().verdict());
+    }
+
+    @Override
+    public void visit(QueueEvent.QueueInitialized initialized) {
+        result = new LogEvent.QueueInitialized(initialized.budget());
+    }
+
+    @Override
+    public void visit(QueueEvent.BudgetChanged changed) {
+        result = new LogEvent.BudgetChanged(changed.budget(), changed.actor());
+    }
+
+    @Override
+    public void visit(QueueEvent.SessionOpened opened) {
+        WorkerSession session = opened.session();
+        result = new LogEvent.SessionOpened(session.id().value(), session.workerName(), session.slotCount());
+    }
+
+    @Override
+    public void visit(QueueEvent.SessionSuspicionChanged changed) {
+        WorkerSession session = changed.session();
+        result = new LogEvent.SessionSuspicionChanged(session.id().value(), session.workerName(), session.suspected());
+    }
+
+    @Override
+    public void visit(QueueEvent.SessionClosed closed) {
+        WorkerSession session = closed.session();
+        result = new LogEvent.SessionClosed(session.id().value(), session.workerName());
+    }
+
+    @Override
+    public void visit(QueueEvent.LandingPaused paused) {
+        result = new LogEvent.LandingPaused(paused.reason(), paused.actor());
+    }
+
+    @Override
+    public void visit(QueueEvent.LandingResumed resumed) {
+        result = new LogEvent.LandingResumed(resumed.actor());
+    }
+
+    @Override
+    public void visit(QueueEvent.WorkerDrainChanged changed) {
+        result = new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
+    }
+
+    @Override
+    public void visit(QueueEvent.UrgencyChanged changed) {
+        result = new LogEvent.UrgencyChanged(changed.change().value(), changed.urgent(), changed.actor());
+    }
+
+    @Override
+    public void visit(MainlineEvent mainline) {
+        result = MainlineEventMapper.mapEvent(mainline);
     }
 
     static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {

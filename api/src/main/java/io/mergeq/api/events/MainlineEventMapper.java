@@ -1,50 +1,79 @@
 package io.mergeq.api.events;
 
 import io.mergeq.api.ApiJson;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineBreakage;
 import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.MainlineUpdate;
+import io.mergeq.core.MainlineEventVisitor;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The part of {@link LogEventMapper} for the events of a queue with a repository. */
-final class MainlineEventMapper {
+final class MainlineEventMapper implements MainlineEventVisitor {
+    private @Nullable LogEvent result;
+
     private MainlineEventMapper() {}
 
     static LogEvent mapEvent(MainlineEvent event) {
-        if (event instanceof MainlineEvent.MainlineUpdated updated) {
-            MainlineUpdate update = updated.update();
-            return new LogEvent.MainlineUpdated(
-                    update.oldCommit(),
-                    update.commit(),
-                    update.rewritten(),
-                    update.targets(),
-                    update.landedChanges().stream()
-                            .map(member -> member.change().value())
-                            .toList());
-        } else if (event instanceof MainlineEvent.MainlineBroken broken) {
-            MainlineBreakage breakage = broken.breakage();
-            return new LogEvent.MainlineBroken(
-                    breakage.commit(), breakage.build().toString(), breakage.targets());
-        } else if (event instanceof MainlineEvent.MainlineVerified verified) {
-            return new LogEvent.MainlineVerified(verified.build().toString());
-        } else if (event instanceof MainlineEvent.LandingBegun begun) {
-            LandingIntent intent = begun.intent();
-            return new LogEvent.LandingBegun(
-                    intent.id(),
-                    intent.getTipCommit(),
-                    intent.getChanges().stream().map(ChangeId::value).toList());
-        } else if (event instanceof MainlineEvent.LandingAbandoned abandoned) {
-            return new LogEvent.LandingAbandoned(abandoned.intentId(), abandoned.reason());
-        } else if (event instanceof MainlineEvent.BuildsInvalidated invalidated) {
-            return new LogEvent.BuildsInvalidated(invalidated.change().value());
-        } else if (event instanceof MainlineEvent.ChangeHeld held) {
-            return new LogEvent.ChangeHeld(held.change().value(), ApiJson.formatEnum(held.reason()));
-        } else if (event instanceof MainlineEvent.ChangeReleased released) {
-            return new LogEvent.ChangeReleased(released.change().value(), released.targets());
-        }
-        throw new IllegalArgumentException("unsupported event " + event);
+        MainlineEventMapper mapper = new MainlineEventMapper();
+        event.accept(mapper);
+        return Objects.requireNonNull(mapper.result);
+    }
+
+    @Override
+    public void visit(MainlineEvent.MainlineUpdated updated) {
+        MainlineUpdate update = updated.update();
+        result = new LogEvent.MainlineUpdated(
+                update.oldCommit(),
+                update.commit(),
+                update.rewritten(),
+                update.targets(),
+                update.landedChanges().stream()
+                        .map(member -> member.change().value())
+                        .toList());
+    }
+
+    @Override
+    public void visit(MainlineEvent.MainlineBroken broken) {
+        MainlineBreakage breakage = broken.breakage();
+        result = new LogEvent.MainlineBroken(breakage.commit(), breakage.build().toString(), breakage.targets());
+    }
+
+    @Override
+    public void visit(MainlineEvent.MainlineVerified verified) {
+        result = new LogEvent.MainlineVerified(verified.build().toString());
+    }
+
+    @Override
+    public void visit(MainlineEvent.LandingBegun begun) {
+        LandingIntent intent = begun.intent();
+        result = new LogEvent.LandingBegun(
+                intent.id(),
+                intent.getTipCommit(),
+                intent.getChanges().stream().map(ChangeId::value).toList());
+    }
+
+    @Override
+    public void visit(MainlineEvent.LandingAbandoned abandoned) {
+        result = new LogEvent.LandingAbandoned(abandoned.intentId(), abandoned.reason());
+    }
+
+    @Override
+    public void visit(MainlineEvent.BuildsInvalidated invalidated) {
+        result = new LogEvent.BuildsInvalidated(invalidated.change().value());
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeHeld held) {
+        result = new LogEvent.ChangeHeld(held.change().value(), ApiJson.formatEnum(held.reason()));
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeReleased released) {
+        result = new LogEvent.ChangeReleased(released.change().value(), released.targets());
     }
 
     static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {

@@ -2,17 +2,17 @@ package io.mergeq.benchmarks.cluster;
 
 import com.google.common.base.Verify;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
-import io.mergeq.core.Payload;
-import io.mergeq.core.SessionId;
-import io.mergeq.core.Submission;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -77,7 +77,7 @@ final class HistoryGenerator {
 
     private static void applyCommand(QueueStore store, Command command) {
         store.applyEntry(
-                new LogEntry(store.getView().getTimeMs() + 100, List.of(command)),
+                new CommandBatch(store.getView().getTimeMs() + 100, List.of(command)),
                 transition -> Verify.verify(transition.rejection() == null, "%s was rejected", command));
     }
 }

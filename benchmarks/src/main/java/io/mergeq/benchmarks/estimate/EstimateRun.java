@@ -1,11 +1,11 @@
 package io.mergeq.benchmarks.estimate;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.estimate.DependencySnapshot;

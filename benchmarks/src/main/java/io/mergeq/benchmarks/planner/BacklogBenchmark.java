@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.Policy;
 import java.util.List;
 import java.util.Random;

@@ -1,11 +1,11 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.BuildState;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.Planner;
 import java.util.HashSet;
 import java.util.List;

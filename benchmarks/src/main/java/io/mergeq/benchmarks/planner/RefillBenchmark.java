@@ -1,8 +1,8 @@
 package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildResult;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import org.openjdk.jmh.annotations.Benchmark;

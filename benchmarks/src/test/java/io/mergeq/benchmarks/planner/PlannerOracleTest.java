@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildResult;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.Random;

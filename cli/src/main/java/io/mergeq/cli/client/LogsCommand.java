@@ -12,7 +12,7 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.TerminalText;
-import io.mergeq.core.BuildResult;
+import io.mergeq.core.ledger.BuildResult;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.Callable;

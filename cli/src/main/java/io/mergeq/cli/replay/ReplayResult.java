@@ -1,8 +1,8 @@
 package io.mergeq.cli.replay;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.mergeq.simulator.check.CheckReport;
 import io.mergeq.simulator.metrics.Metrics;
+import io.mergeq.verification.log.CheckReport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,6 +10,7 @@ import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
+import io.mergeq.verification.cluster.ClientHistoryEntry;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;

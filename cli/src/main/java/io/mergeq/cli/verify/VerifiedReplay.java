@@ -5,8 +5,10 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.replay.ReplayPrinter;
 import io.mergeq.cli.replay.ReplayResult;
-import io.mergeq.simulator.check.Promise;
-import io.mergeq.simulator.check.Violation;
+import io.mergeq.verification.cluster.CheckResult;
+import io.mergeq.verification.cluster.Verification;
+import io.mergeq.verification.log.Promise;
+import io.mergeq.verification.log.Violation;
 import java.util.List;
 import java.util.Objects;
 
@@ -23,9 +25,9 @@ public record VerifiedReplay(@JsonUnwrapped ReplayResult replay, Verification ve
         output.printResult(new VerifiedReplay(replay, verification), writer -> {
             ReplayPrinter.printMetrics(replay, writer);
             writer.println();
-            verification.printTable(writer);
+            VerificationOutput.printTable(verification, writer);
         });
-        verification.rejectStatus(CheckResult.Status.VIOLATED);
+        VerificationOutput.rejectStatus(verification, CheckResult.Status.VIOLATED);
         return ExitStatus.SUCCESS;
     }
 }

@@ -9,8 +9,13 @@ import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.cluster.ClusterDirectory;
 import io.mergeq.cli.replay.ReplayOptions;
 import io.mergeq.config.ClientConfig;
-import io.mergeq.simulator.check.HistoryChecker;
 import io.mergeq.simulator.workload.WorkloadFile;
+import io.mergeq.verification.cluster.CheckResult;
+import io.mergeq.verification.cluster.EventSource;
+import io.mergeq.verification.cluster.RecordFiles;
+import io.mergeq.verification.cluster.RunRecords;
+import io.mergeq.verification.cluster.Verification;
+import io.mergeq.verification.log.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,10 +81,10 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Verification verification = workloadFile == null ? verifyCluster() : verifyWorkloadLog(workloadFile);
-        output.printResult(verification, verification::printTable);
-        verification.rejectStatus(CheckResult.Status.VIOLATED);
+        output.printResult(verification, writer -> VerificationOutput.printTable(verification, writer));
+        VerificationOutput.rejectStatus(verification, CheckResult.Status.VIOLATED);
         if (strict) {
-            verification.rejectStatus(CheckResult.Status.UNCHECKED);
+            VerificationOutput.rejectStatus(verification, CheckResult.Status.UNCHECKED);
         }
         return ExitStatus.SUCCESS;
     }

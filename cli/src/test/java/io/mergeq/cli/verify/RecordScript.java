@@ -2,6 +2,8 @@ package io.mergeq.cli.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.api.ApiJson;
+import io.mergeq.verification.cluster.ActivityReader;
+import io.mergeq.verification.cluster.FaultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

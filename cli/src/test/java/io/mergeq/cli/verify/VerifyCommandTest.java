@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
+import io.mergeq.verification.cluster.Verification;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,13 +3,13 @@ package io.mergeq.coordinator.backup;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
 import io.mergeq.core.Command;
-import io.mergeq.core.SessionId;
 import io.mergeq.core.SlotLedger;
-import io.mergeq.core.WorkerSession;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,14 +42,14 @@ public final class RestoredQueue implements Closeable {
             leaseMs = ledger.getSessions().stream()
                     .mapToLong(WorkerSession::leaseMs)
                     .reduce(configuredLeaseMs, Math::max);
-            store.applyEntry(new LogEntry(nowMs, createClosingCommands(ledger)), transition -> {});
+            store.applyEntry(new CommandBatch(nowMs, createClosingCommands(ledger)), transition -> {});
             // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
             store.startEpoch(store.getView().getTimeMs());
             SessionId session = SessionId.PREVIOUS_EPOCH;
             List<Command> commands = List.of(
                     new Command.OpenSession(session, session.value(), 1, leaseMs),
                     new Command.SetSessionSuspected(session, true));
-            store.applyEntry(new LogEntry(nowMs, commands), transition -> {});
+            store.applyEntry(new CommandBatch(nowMs, commands), transition -> {});
         } catch (RuntimeException e) {
             store.close();
             throw new IOException("cannot load " + archive + ": " + e.getMessage(), e);

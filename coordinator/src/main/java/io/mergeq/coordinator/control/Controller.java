@@ -1,12 +1,21 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.clock.ClockSynchronizer;
+import io.mergeq.coordinator.lease.BuildDispatcher;
+import io.mergeq.coordinator.lease.WorkerGateway;
+import io.mergeq.coordinator.routing.CommandBatcher;
+import io.mergeq.coordinator.routing.LeaderRouter;
+import io.mergeq.coordinator.routing.LeaderService;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
@@ -48,7 +57,7 @@ public final class Controller {
         this.eventWaiters = new EventWaiters(loop, replica.getStore().getHistory());
         LeaderService leader =
                 new LeaderRouter(loop, log, id -> id.equals(settings.nodeId()) ? peerService : peersById.apply(id));
-        CommandBatcher commands = new CommandBatcher(loop, leader::executeCommands);
+        CommandBatcher commands = new CommandBatcher(loop, replica::getRulesVersion, leader::executeCommands);
         this.dispatcher = new BuildDispatcher(loop, replica.getStore(), commands);
         this.queueService = new ReplicatedQueueService(loop, log, replica, commands, eventWaiters);
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
@@ -72,9 +81,13 @@ public final class Controller {
         return peerService;
     }
 
+    private List<PeerService> getPeers() {
+        return settings.peerIds().stream().map(peersById).toList();
+    }
+
     private void startTerm(long term) {
         LOGGER.info("{} leads in term {}", settings.nodeId(), term);
-        leaderTerm = new LeaderTerm(term, loop, log, replica, settings);
+        leaderTerm = new LeaderTerm(term, loop, log, replica, settings, this::getPeers);
         leaderTerm.start();
     }
 
@@ -92,6 +105,11 @@ public final class Controller {
         @Override
         public CompletableFuture<Long> readWallTime() {
             return CompletableFuture.completedFuture(replica.getClock().getWallTimeMs());
+        }
+
+        @Override
+        public CompletableFuture<Integer> readMaxRulesVersion() {
+            return CompletableFuture.completedFuture(RulesVersion.LATEST);
         }
 
         private <T> CompletableFuture<T> refuseCall() {
@@ -126,9 +144,7 @@ public final class Controller {
             }
             Long term = replica.getLeaderTerm();
             if (term != null) {
-                List<PeerService> peers =
-                        settings.peerIds().stream().map(peersById).toList();
-                clockSynchronizer = new ClockSynchronizer(loop, replica.getClock(), peers, () -> startTerm(term));
+                clockSynchronizer = new ClockSynchronizer(loop, replica.getClock(), getPeers(), () -> startTerm(term));
                 clockSynchronizer.start();
             }
         }

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.storage.HistoryReader;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,18 +1,26 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.coordinator.lease.LeaseManager;
+import io.mergeq.coordinator.planning.PlannerReplica;
+import io.mergeq.coordinator.routing.CommandBatcher;
+import io.mergeq.coordinator.routing.LeaderService;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
-import io.mergeq.protocol.storage.LogEntry;
-import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.protocol.storage.CommandBatch;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
 final class LeaderTerm implements LeaderService {
@@ -24,17 +32,25 @@ final class LeaderTerm implements LeaderService {
     private final CommandBatcher commands;
     private final PlannerReplica planner;
     private final LeaseManager leases;
+    private final RulesUpgrader rulesUpgrader;
     private Runnable planningStopper = () -> {};
     private boolean queueInitialized;
     private boolean stopped;
 
-    LeaderTerm(long term, EventLoop loop, ReplicatedLog<Proposal> log, QueueReplica replica, ControlSettings settings) {
+    LeaderTerm(
+            long term,
+            EventLoop loop,
+            ReplicatedLog<Proposal> log,
+            QueueReplica replica,
+            ControlSettings settings,
+            Supplier<List<PeerService>> peers) {
         this.term = term;
         this.loop = loop;
         this.log = log;
         this.clock = replica.getClock();
         this.settings = settings;
-        this.commands = new CommandBatcher(loop, this::proposeEntry);
+        this.commands = new CommandBatcher(loop, replica::getRulesVersion, this::proposeEntry);
+        this.rulesUpgrader = new RulesUpgrader(loop, replica::getRulesVersion, peers, commands);
         this.planner = replica.getPlanner();
         this.leases = new LeaseManager(
                 loop,
@@ -96,8 +112,8 @@ final class LeaderTerm implements LeaderService {
 
     private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<Command> batch) {
         Proposal proposal = new Proposal(new CompletableFuture<>());
-        byte[] entry =
-                LogEntryCodec.encodeEntry(new LogEntry(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true));
+        byte[] entry = CommandBatchCodec.encodeEntry(
+                new CommandBatch(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true));
         return log.propose(term, entry, proposal).thenCompose(index -> proposal.results());
     }
 
@@ -105,6 +121,7 @@ final class LeaderTerm implements LeaderService {
         if (stopped) {
             return;
         }
+        rulesUpgrader.pollPeers();
         if (!queueInitialized) {
             queueInitialized = true;
             loop.handleCompletion(

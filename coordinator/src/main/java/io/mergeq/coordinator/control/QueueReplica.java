@@ -1,12 +1,15 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.coordinator.lease.SuspicionTimers;
+import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Policy;
-import io.mergeq.protocol.loop.EventLoop;
-import io.mergeq.protocol.storage.LogEntry;
-import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.protocol.storage.CommandBatch;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CommittedEntry;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -48,7 +51,7 @@ public final class QueueReplica {
 
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
         for (CommittedEntry<Proposal> committed : entries) {
-            LogEntry entry = LogEntryCodec.decodeEntry(committed.data().toByteArray());
+            CommandBatch entry = CommandBatchCodec.decodeEntry(committed.data().toByteArray());
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
@@ -95,6 +98,10 @@ public final class QueueReplica {
     @Nullable
     Long getLeaderTerm() {
         return leaderTerm;
+    }
+
+    int getRulesVersion() {
+        return store.getView().getRulesVersion();
     }
 
     QueueStore getStore() {

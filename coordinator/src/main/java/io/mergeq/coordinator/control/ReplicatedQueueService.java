@@ -6,14 +6,15 @@ import static io.mergeq.coordinator.ServiceUnavailableException.Reason.UNAVAILAB
 import io.mergeq.api.ApiException;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
-import io.mergeq.protocol.loop.EventLoop;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;

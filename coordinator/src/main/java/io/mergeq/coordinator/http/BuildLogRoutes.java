@@ -6,7 +6,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.logs.BuildLogReader;
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import java.io.IOException;
 
 /** Reads the log of one build. */

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.http;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 
 /** Reads, explains and cancels one change. */

@@ -4,10 +4,10 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
-import io.mergeq.core.WorkerSession;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.FinalState;
 import java.util.List;
 import java.util.Set;
 

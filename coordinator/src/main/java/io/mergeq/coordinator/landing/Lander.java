@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineBreakage;
 import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;

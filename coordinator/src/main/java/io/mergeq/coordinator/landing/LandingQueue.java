@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.MainlineCommand;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

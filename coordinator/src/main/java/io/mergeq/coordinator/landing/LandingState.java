@@ -1,15 +1,15 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.HoldReason;
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineBreakage;
 import io.mergeq.core.MainlineView;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

@@ -1,12 +1,12 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.MainlineUpdate;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
-import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.MainlineInspector;

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.logs;
 
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import java.io.IOException;
 import java.util.Optional;
 

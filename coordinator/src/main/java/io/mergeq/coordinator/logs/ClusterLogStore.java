@@ -3,7 +3,7 @@ package io.mergeq.coordinator.logs;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.Channel;
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogReadServiceGrpc;
 import io.mergeq.replication.NodeTransport;

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.logs;
 
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.LogCompression;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.logs;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogReadServiceGrpc;
 

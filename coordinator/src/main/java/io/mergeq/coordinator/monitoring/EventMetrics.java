@@ -2,10 +2,10 @@ package io.mergeq.coordinator.monitoring;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueEvent;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.FinalState;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.reporting;
 
 import io.mergeq.api.ChangeExplanation.Blocker;
 import io.mergeq.api.ChangeExplanation.Node;
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.estimate.DependencySnapshot;
 import io.mergeq.planner.estimate.LandEstimate;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.reporting;
 
 import io.mergeq.coordinator.storage.FinalChangeSummary;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.estimate.OutcomeSample;
 import java.util.EnumMap;
 import java.util.List;

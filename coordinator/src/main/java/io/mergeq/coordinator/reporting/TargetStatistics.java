@@ -2,7 +2,7 @@ package io.mergeq.coordinator.reporting;
 
 import io.mergeq.api.QueueStatistics.ContendedTarget;
 import io.mergeq.api.QueueStatistics.FlakyTarget;
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

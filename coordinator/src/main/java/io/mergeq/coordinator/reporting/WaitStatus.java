@@ -3,12 +3,12 @@ package io.mergeq.coordinator.reporting;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.HoldText;
 import io.mergeq.coordinator.BuildRequestLimit;
-import io.mergeq.core.HoldReason;
-import io.mergeq.core.LandingPause;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.LandingPause;
 
 /** What a pending or held change waits for. */
 record WaitStatus(WaitReason reason, String summary) {

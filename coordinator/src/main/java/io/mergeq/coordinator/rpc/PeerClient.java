@@ -3,10 +3,10 @@ package io.mergeq.coordinator.rpc;
 import io.grpc.Channel;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.coordinator.control.PeerService;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
@@ -44,6 +44,14 @@ public final class PeerClient implements PeerService {
     public CompletableFuture<Long> readWallTime() {
         return callPeer(createTimedStub()::readWallTime, PeerProto.ReadWallTimeRequest.getDefaultInstance())
                 .thenApply(PeerProto.ReadWallTimeResponse::getTimeMs);
+    }
+
+    @Override
+    public CompletableFuture<Integer> readMaxRulesVersion() {
+        return callPeer(
+                        createTimedStub()::readMaxRulesVersion,
+                        PeerProto.ReadMaxRulesVersionRequest.getDefaultInstance())
+                .thenApply(PeerProto.ReadMaxRulesVersionResponse::getVersion);
     }
 
     private PeerServiceGrpc.PeerServiceStub createTimedStub() {

@@ -3,10 +3,10 @@ package io.mergeq.coordinator.rpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.coordinator.control.PeerService;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.Command;
-import io.mergeq.core.SessionId;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
@@ -44,6 +44,16 @@ public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
         // The state thread is bypassed, because it may be replaying the log while a new leader waits for this answer.
         observer.onNext(PeerProto.ReadWallTimeResponse.newBuilder()
                 .setTimeMs(service.readWallTime().join())
+                .build());
+        observer.onCompleted();
+    }
+
+    @Override
+    public void readMaxRulesVersion(
+            PeerProto.ReadMaxRulesVersionRequest request,
+            StreamObserver<PeerProto.ReadMaxRulesVersionResponse> observer) {
+        observer.onNext(PeerProto.ReadMaxRulesVersionResponse.newBuilder()
+                .setVersion(service.readMaxRulesVersion().join())
                 .build());
         observer.onCompleted();
     }

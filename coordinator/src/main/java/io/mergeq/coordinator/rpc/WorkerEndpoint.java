@@ -2,9 +2,9 @@ package io.mergeq.coordinator.rpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.coordinator.control.WorkerGateway;
-import io.mergeq.coordinator.control.WorkerStream;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.coordinator.lease.WorkerGateway;
+import io.mergeq.coordinator.lease.WorkerStream;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.SessionProto;

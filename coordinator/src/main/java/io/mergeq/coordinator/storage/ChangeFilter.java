@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.FinalState;
 import org.jspecify.annotations.Nullable;
 
 /** Selects final changes. A null component matches every change. */

@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.HeapSizes;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.protocol.storage.EventCodec;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.util.ArrayList;

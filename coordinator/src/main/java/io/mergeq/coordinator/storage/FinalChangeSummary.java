@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.protocol.storage.HistoryProto;
 
 /**

@@ -2,11 +2,11 @@ package io.mergeq.coordinator.storage;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.HeapSizes;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

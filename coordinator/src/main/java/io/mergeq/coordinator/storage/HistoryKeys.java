@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FinalChange;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.ChangeHistory;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

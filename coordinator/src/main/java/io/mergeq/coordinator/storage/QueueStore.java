@@ -2,16 +2,17 @@ package io.mergeq.coordinator.storage;
 
 import com.google.common.io.MoreFiles;
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class QueueStore implements AutoCloseable {
 
     QueueStore(KeyValueStore store, long retainedEventCount, int bufferCapacity) {
         this.history = new HistoryStore(store, retainedEventCount, bufferCapacity);
-        this.stateMachine = new QueueStateMachine(history);
+        this.stateMachine = new QueueStateMachine(history, RulesVersion.V1);
     }
 
     /** Creates a store whose history is on the heap. */
@@ -69,7 +70,7 @@ public final class QueueStore implements AutoCloseable {
      *
      * @param observer receives each transition after its events are logged and before the next command is applied
      */
-    public List<Transition> applyEntry(LogEntry entry, Consumer<Transition> observer) {
+    public List<Transition> applyEntry(CommandBatch entry, Consumer<Transition> observer) {
         requireIntactState();
         try {
             List<Transition> transitions = new ArrayList<>(entry.commands().size());

@@ -2,13 +2,13 @@ package io.mergeq.coordinator.submission;
 
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.FinalChange;
-import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
-import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
 import java.util.Optional;

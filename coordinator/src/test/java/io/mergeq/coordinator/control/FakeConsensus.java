@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import com.google.protobuf.ByteString;
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;

@@ -2,8 +2,9 @@ package io.mergeq.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
+import io.mergeq.coordinator.routing.PeerService;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;

@@ -2,10 +2,12 @@ package io.mergeq.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.SessionId;
+import io.mergeq.coordinator.lease.WorkerGateway;
+import io.mergeq.coordinator.lease.WorkerStream;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
 import io.mergeq.protocol.session.WorkerMessage;

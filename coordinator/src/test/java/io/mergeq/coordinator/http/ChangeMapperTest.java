@@ -3,11 +3,11 @@ package io.mergeq.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.VerdictDetail;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -11,7 +11,7 @@ import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +41,7 @@ final class InMemoryQueueService implements QueueService {
 
     synchronized Optional<Rejection> applyCommand(Command command) {
         Transition transition = store.applyEntry(
-                        new LogEntry(System.currentTimeMillis(), List.of(command)), applied -> {})
+                        new CommandBatch(System.currentTimeMillis(), List.of(command)), applied -> {})
                 .get(0);
         nextEntry.complete(null);
         nextEntry = new CompletableFuture<>();

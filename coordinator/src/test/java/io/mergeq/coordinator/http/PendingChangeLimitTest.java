@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ErrorCode;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
-import io.mergeq.core.Payload;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,13 +2,13 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.FinalState;
-import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
 import io.mergeq.git.landing.IntentOutcome;

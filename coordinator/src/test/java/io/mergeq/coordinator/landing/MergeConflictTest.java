@@ -2,10 +2,10 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.FailureReason;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

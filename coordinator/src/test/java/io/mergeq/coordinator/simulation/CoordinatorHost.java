@@ -1,13 +1,13 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.coordinator.control.ControlSettings;
+import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.control.Controller;
-import io.mergeq.coordinator.control.PeerService;
 import io.mergeq.coordinator.control.QueueReplica;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.peer.RenewalResult;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -102,6 +102,12 @@ final class CoordinatorHost implements Host {
         public CompletableFuture<Long> readWallTime() {
             return peer.callController(
                     process, remote -> remote.getPeerService().readWallTime());
+        }
+
+        @Override
+        public CompletableFuture<Integer> readMaxRulesVersion() {
+            return peer.callController(
+                    process, remote -> remote.getPeerService().readMaxRulesVersion());
         }
     }
 }

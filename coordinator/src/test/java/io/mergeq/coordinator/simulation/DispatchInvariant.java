@@ -3,7 +3,7 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.BuildId;
+import io.mergeq.core.ledger.BuildId;
 import java.util.List;
 
 /** P6: a build starts once, on the session that was charged for it, duplicates no running build, and leaks no slot. */

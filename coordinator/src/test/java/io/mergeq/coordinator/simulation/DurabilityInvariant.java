@@ -3,9 +3,9 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.QueueEvent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import java.util.List;
 
 /** P1: an acknowledged change is never dropped, and has one final state for every client and replica. */

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.protocol.loop.VirtualEventLoop;
+import io.mergeq.loop.VirtualEventLoop;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;

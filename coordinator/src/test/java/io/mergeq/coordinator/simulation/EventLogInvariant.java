@@ -8,8 +8,8 @@ import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
-import io.mergeq.simulator.check.HistoryChecker;
-import io.mergeq.simulator.check.Violation;
+import io.mergeq.verification.log.HistoryChecker;
+import io.mergeq.verification.log.Violation;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 
 /** A build as a worker really ran it. */

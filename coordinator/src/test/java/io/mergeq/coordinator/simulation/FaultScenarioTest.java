@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
-import io.mergeq.core.Verdict;
-import io.mergeq.core.WorkerSession;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -4,12 +4,13 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.mergeq.core.Command;
-import io.mergeq.core.InMemoryChangeHistory;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
-import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,7 +28,7 @@ final class Monitor {
     private final Environment environment;
 
     /** Applies each entry at its commit, and never restarts. */
-    private final QueueStateMachine reference = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueStateMachine reference = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V1);
 
     private final Hasher logHasher = Hashing.murmur3_128().newHasher();
 
@@ -44,7 +45,7 @@ final class Monitor {
 
     void recordCommit(ByteString data) {
         logHasher.putBytes(data.toByteArray());
-        var entry = LogEntryCodec.decodeEntry(data.toByteArray());
+        var entry = CommandBatchCodec.decodeEntry(data.toByteArray());
         for (Command command : entry.commands()) {
             Transition transition = reference.applyCommand(entry.timeMs(), command);
             transition.events().forEach(this::recordEvent);

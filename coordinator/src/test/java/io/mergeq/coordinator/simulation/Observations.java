@@ -1,12 +1,12 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.QueueEvent;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

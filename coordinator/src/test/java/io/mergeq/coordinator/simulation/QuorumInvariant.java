@@ -2,9 +2,9 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
 
 /** P4: a coordinator may refuse a request, but answers only with what a quorum has committed, and never from a stale state. */
 record QuorumInvariant(Observations observed) implements Invariant {

@@ -2,12 +2,12 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
 
 /** P5: a refuted build is cancelled in the same transition. Without faults it stops, and a stopped build's slot returns. */
 record RefutationInvariant(Observations observed) implements Invariant {

@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.coordinator.control.ControlSettings;
+import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.planner.Policy;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.core.Command;
-import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
@@ -44,7 +44,7 @@ final class SimulatedLog implements ReplicatedLog<Proposal> {
 
     @Override
     public CompletableFuture<Long> propose(long expectedTerm, byte[] data, Proposal context) {
-        List<Command> commands = LogEntryCodec.decodeEntry(data).commands();
+        List<Command> commands = CommandBatchCodec.decodeEntry(data).commands();
         reachSteps(commands, DispatchStep.BUILD_CHOSEN, DispatchStep.REPORT_RECEIVED);
         if (!isLeaderIn(expectedTerm)) {
             return CompletableFuture.failedFuture(new ReplicationException(Reason.NOT_LEADER, "not the leader"));

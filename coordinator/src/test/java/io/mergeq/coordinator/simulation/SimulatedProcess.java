@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.coordinator.control.WorkerGateway;
-import io.mergeq.coordinator.control.WorkerStream;
+import io.mergeq.coordinator.lease.WorkerGateway;
+import io.mergeq.coordinator.lease.WorkerStream;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import io.mergeq.worker.CoordinatorTransport;

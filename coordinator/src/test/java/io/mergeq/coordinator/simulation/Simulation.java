@@ -6,7 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.WorkerSession;
+import io.mergeq.core.ledger.WorkerSession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.worker.ActivityRecorder;
 import io.mergeq.worker.SimulatedExecutor;
 import io.mergeq.worker.Worker;

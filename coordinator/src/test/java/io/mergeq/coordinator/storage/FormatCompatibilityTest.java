@@ -2,8 +2,8 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.protocol.storage.LogEntry;
-import io.mergeq.protocol.storage.LogEntryCodec;
+import io.mergeq.protocol.storage.CommandBatch;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens golden files that the first release wrote. They must never be regenerated. */
 class FormatCompatibilityTest {
     private static final Path GOLDEN_DIRECTORY = Path.of("src/test/resources/storage/format-1");
-    private static final List<LogEntry> ENTRIES = SampleLog.createEntries(3);
+    private static final List<CommandBatch> ENTRIES = SampleLog.createEntries(3);
 
     @TempDir
     Path directory;
@@ -26,7 +26,7 @@ class FormatCompatibilityTest {
     @Test
     void decodesVersion1LogEntries() throws IOException {
         List<String> lines = Files.readAllLines(GOLDEN_DIRECTORY.resolve("log-entries.hex"));
-        assertThat(lines.stream().map(HexFormat.of()::parseHex).map(LogEntryCodec::decodeEntry))
+        assertThat(lines.stream().map(HexFormat.of()::parseHex).map(CommandBatchCodec::decodeEntry))
                 .isEqualTo(ENTRIES);
     }
 

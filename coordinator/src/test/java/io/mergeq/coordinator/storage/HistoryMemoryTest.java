@@ -2,13 +2,13 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.FinalChange;
-import io.mergeq.core.Payload;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,12 +3,12 @@ package io.mergeq.coordinator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FinalState;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
-import io.mergeq.core.Verdict;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +111,7 @@ class HistoryReaderTest {
     @EnumSource
     void concurrentReadsSeePrefixesDuringAppendsAndSnapshotLoads(StoreBackend backend) throws Exception {
         try (QueueStore store = backend.openStore(directory)) {
-            List<LogEntry> entries = SampleLog.createEntries(200);
+            List<CommandBatch> entries = SampleLog.createEntries(200);
             CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
                 for (int index = 0; index < entries.size(); index++) {
                     SampleLog.applyEntries(store, entries.subList(index, index + 1));

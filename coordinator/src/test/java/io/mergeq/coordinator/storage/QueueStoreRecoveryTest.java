@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.Transition;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class QueueStoreRecoveryTest {
-    private static final List<LogEntry> ENTRIES = SampleLog.createEntries(3);
+    private static final List<CommandBatch> ENTRIES = SampleLog.createEntries(3);
 
     @TempDir
     Path directory;
@@ -31,7 +31,7 @@ class QueueStoreRecoveryTest {
     void replayFromAnySnapshotReproducesTheState(StoreBackend backend) throws Exception {
         for (int entryCount = 0; entryCount <= ENTRIES.size(); entryCount++) {
             Path snapshotDirectory = directory.resolve("snapshot" + entryCount);
-            List<LogEntry> suffix = ENTRIES.subList(entryCount, ENTRIES.size());
+            List<CommandBatch> suffix = ENTRIES.subList(entryCount, ENTRIES.size());
             HistoryContent expectedAtSnapshot;
             HistoryContent expectedAtEnd;
             List<Transition> expectedTransitions;
@@ -60,7 +60,7 @@ class QueueStoreRecoveryTest {
         try (QueueStore store = backend.openStore(directory)) {
             SampleLog.applyEntries(store, ENTRIES.subList(0, 7));
             store.prepareSnapshot().writeTo(directory.resolve("older"));
-            List<LogEntry> suffix = ENTRIES.subList(7, ENTRIES.size());
+            List<CommandBatch> suffix = ENTRIES.subList(7, ENTRIES.size());
             List<Transition> expected = SampleLog.applyEntries(store, suffix);
             for (int attempt = 0; attempt < 2; attempt++) {
                 store.prepareSnapshot().writeTo(directory.resolve("newer" + attempt));
@@ -145,7 +145,7 @@ class QueueStoreRecoveryTest {
     void bufferedHistoryEqualsUnbufferedHistoryAfterEveryEntry() throws CursorExpiredException {
         try (QueueStore buffered = new QueueStore(new InMemoryKeyValueStore(), 100, 64);
                 QueueStore unbuffered = new QueueStore(new InMemoryKeyValueStore(), 100)) {
-            for (LogEntry entry : SampleLog.createEntries(100)) {
+            for (CommandBatch entry : SampleLog.createEntries(100)) {
                 long cursor = buffered.getHistory().getLastEventSequence();
                 assertThat(SampleLog.applyEntries(buffered, List.of(entry)))
                         .isEqualTo(SampleLog.applyEntries(unbuffered, List.of(entry)));

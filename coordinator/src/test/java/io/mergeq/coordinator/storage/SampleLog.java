@@ -2,18 +2,18 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
-import io.mergeq.core.Payload;
-import io.mergeq.core.SessionId;
-import io.mergeq.core.Submission;
 import io.mergeq.core.Transition;
-import io.mergeq.protocol.storage.LogEntry;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.protocol.storage.CommandBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,8 +24,8 @@ final class SampleLog {
     private SampleLog() {}
 
     /** Returns a log that uses every command and emits every event of format version 1. */
-    static List<LogEntry> createEntries(int changeCount) {
-        List<LogEntry> entries = new ArrayList<>();
+    static List<CommandBatch> createEntries(int changeCount) {
+        List<CommandBatch> entries = new ArrayList<>();
         appendEntry(entries, new Command.InitializeQueue(8), new Command.OpenSession(SESSION, "worker-1", 8));
         appendEntry(entries, createSubmission(0));
         for (int index = 0; index < changeCount; index++) {
@@ -74,7 +74,7 @@ final class SampleLog {
     }
 
     /** Applies {@code entries}, none of whose commands may be rejected. */
-    static List<Transition> applyEntries(QueueStore store, List<LogEntry> entries) {
+    static List<Transition> applyEntries(QueueStore store, List<CommandBatch> entries) {
         List<Transition> transitions = new ArrayList<>();
         entries.forEach(entry -> store.applyEntry(entry, transitions::add));
         assertThat(transitions).allMatch(transition -> transition.rejection() == null);
@@ -98,7 +98,7 @@ final class SampleLog {
         return new Command.FinishBuild(build, SESSION, new BuildReport(result, failedTargets, "message"));
     }
 
-    private static void appendEntry(List<LogEntry> entries, Command... commands) {
-        entries.add(new LogEntry(1_000L * (entries.size() + 1), List.of(commands)));
+    private static void appendEntry(List<CommandBatch> entries, Command... commands) {
+        entries.add(new CommandBatch(1_000L * (entries.size() + 1), List.of(commands)));
     }
 }

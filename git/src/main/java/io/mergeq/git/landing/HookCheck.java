@@ -1,6 +1,6 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.LandingIntent;
+import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;

@@ -1,7 +1,7 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.LandingIntent;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;

@@ -1,13 +1,13 @@
 package io.mergeq.git.landing;
 
 import io.mergeq.config.Limits;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineUpdate;
-import io.mergeq.core.Submission;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;

@@ -1,9 +1,9 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.TargetImpact;

@@ -1,8 +1,8 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitChange;

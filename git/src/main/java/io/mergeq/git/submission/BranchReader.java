@@ -2,7 +2,7 @@ package io.mergeq.git.submission;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;

@@ -1,7 +1,7 @@
 package io.mergeq.git.submission;
 
 import com.google.common.hash.Hashing;
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import java.nio.charset.StandardCharsets;
 
 /** A user's request to land {@code ref}, which is a valid ref name. */

@@ -2,7 +2,7 @@ package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.GitChange;
 import java.util.ArrayList;
 import java.util.Collection;

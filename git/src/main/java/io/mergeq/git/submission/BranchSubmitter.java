@@ -1,13 +1,13 @@
 package io.mergeq.git.submission;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergeq.core.BranchSubmission;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.Submission;
-import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.targets.TargetAnalyzer;

@@ -1,9 +1,9 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.FinalChange;
-import io.mergeq.core.Submission;
-import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;

@@ -1,7 +1,7 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.LandingIntent;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.GitException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
-import io.mergeq.core.FinalChange;
-import io.mergeq.core.LandingIntent;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.UndecidedChanges;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.queue.ChangeId;
 
 /** The answer to a {@link BranchRequest}. */
 public sealed interface SubmissionResult {

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.collect.Lists;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.YamlSection;
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,11 +3,11 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;

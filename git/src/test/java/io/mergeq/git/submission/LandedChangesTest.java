@@ -2,7 +2,7 @@ package io.mergeq.git.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,10 +2,10 @@ package io.mergeq.git.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Git;
 import io.mergeq.git.SquashedMessage;
 import java.io.IOException;

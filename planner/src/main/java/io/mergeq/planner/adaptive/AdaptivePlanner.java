@@ -1,18 +1,18 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
@@ -178,9 +178,9 @@ public final class AdaptivePlanner implements Planner {
         if (head == null) {
             return;
         }
-        double surprise = Math.abs((outcome.isLanded() ? 1 : 0) - head.getLandProbability());
+        double predictionError = Math.abs((outcome.isLanded() ? 1 : 0) - head.getLandProbability());
         for (Head dependent : head.dependents) {
-            schedule.addDrift(dependent, surprise);
+            schedule.addDrift(dependent, predictionError);
             failures.scheduleCheck(dependent);
         }
         allocator.removeHead(head);

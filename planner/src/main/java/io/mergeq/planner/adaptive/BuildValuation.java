@@ -16,7 +16,7 @@ final class BuildValuation {
     private static final double DECISION_LOOKAHEAD = 0.1;
     private static final double INFORMATION_LOOKAHEAD = 0.87;
 
-    /** The gain from running a necessary build now, even with slack, instead of when slots may be dearer. */
+    /** The gain from running a necessary build now, even with slack, instead of when slots may cost more. */
     private static final double THROUGHPUT_RATE = 3.4;
 
     /** Bounds the value of a build that is certain to be needed. */
@@ -32,7 +32,7 @@ final class BuildValuation {
     private static final double SUSPICION_WEIGHT = 0.6;
     private static final double FLAKE_WEIGHT = 2;
     private static final double CONFIRMATION_WEIGHT = 0.45;
-    private static final double FALSE_ALARM_WEIGHT = 0.2;
+    private static final double FALSE_POSITIVE_WEIGHT = 0.2;
 
     private static final double MAX_HEDGE_NEED = 0.7;
     private static final double MIN_UNCERTAINTY = 1e-4;
@@ -47,11 +47,11 @@ final class BuildValuation {
     private final double informationRate;
     private final double defectUncertainty;
     private final double conflictUncertainty;
-    private final double falseAlarmProbability;
+    private final double falsePositiveProbability;
     private final double flakeNeed;
     private final double confirmationNeed;
     private final boolean isUncertain;
-    private double allIncludedClarity = 1;
+    private double allIncludedConclusiveProbability = 1;
 
     /** The probabilities that the builds added so far leave a defect, or a conflict, undetected. */
     private double defectMissProbability = 1;
@@ -59,7 +59,7 @@ final class BuildValuation {
     private double conflictMissProbability = 1;
     private double expectedResultCount;
     private double secondResultNeed = 1;
-    private double falseAlarmGain;
+    private double falsePositiveGain;
 
     BuildValuation(Head head, DelayCostModel costs, long nowMs) {
         this.head = head;
@@ -82,7 +82,7 @@ final class BuildValuation {
                 * (belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare());
         double flake =
                 Bounds.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
-        this.falseAlarmProbability = isUncertain ? FALSE_ALARM_WEIGHT * flake : 0;
+        this.falsePositiveProbability = isUncertain ? FALSE_POSITIVE_WEIGHT * flake : 0;
         double sound = belief.getSoundProbability();
         this.flakeNeed = FLAKE_WEIGHT * sound * belief.getFlakeProbability();
         boolean needsTwoFailures =
@@ -90,29 +90,29 @@ final class BuildValuation {
         this.confirmationNeed = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) : 0;
         if (isUncertain) {
             for (int index = 0; index < head.getDependencies().length; index++) {
-                allIncludedClarity *= getHarmlessProbability(index);
+                allIncludedConclusiveProbability *= getHarmlessProbability(index);
             }
         }
     }
 
-    FundedPath createPath(List<Head> excluded, long key, double score) {
+    CandidatePath createPath(List<Head> excluded, long key, double score) {
         double probability = Math.exp(score);
-        double clarity = allIncludedClarity;
+        double conclusiveResultProbability = allIncludedConclusiveProbability;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                clarity /= getHarmlessProbability(head.getDependencyIndex(dependency));
+                conclusiveResultProbability /= getHarmlessProbability(head.getDependencyIndex(dependency));
             }
         }
-        return new FundedPath(
+        return new CandidatePath(
                 excluded,
                 key,
                 probability,
                 Math.exp(score * PATH_PROBABILITY_EXPONENT),
-                Bounds.min(1, clarity) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
+                Bounds.min(1, conclusiveResultProbability) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
     }
 
     /** Returns the value of one more build of {@code path}. */
-    double getPathValue(FundedPath path) {
+    double getPathValue(CandidatePath path) {
         if (path.decided) {
             return 0;
         }
@@ -124,8 +124,8 @@ final class BuildValuation {
             return 0;
         }
         double decidingProbability = path.correctedProbability * getNeedProbability(path);
-        double revealed = getRevealedProbability(path.clarity)
-                + conflictUncertainty * getDetectionGain(conflictMissProbability, path.clarity);
+        double revealed = getRevealedProbability(path.conclusiveResultProbability)
+                + conflictUncertainty * getDetectionGain(conflictMissProbability, path.conclusiveResultProbability);
         double throughputRate = maxThroughputRate * Math.sqrt(decidingProbability);
         return (decidingProbability * (decisionRate + throughputRate) + revealed * informationRate)
                 / (1 - decidingProbability + MIN_WASTE_SHARE);
@@ -135,29 +135,29 @@ final class BuildValuation {
         return PROBE_WEIGHT * getRevealedProbability(1) * informationRate / (1 + MIN_WASTE_SHARE);
     }
 
-    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
+    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false positive. */
     boolean hasDiminishingValues() {
         return expectedResultCount >= 1;
     }
 
-    void addPathBuild(FundedPath path) {
-        addResult(path.clarity);
-        conflictMissProbability -= getDetectionGain(conflictMissProbability, path.clarity);
+    void addPathBuild(CandidatePath path) {
+        addResult(path.conclusiveResultProbability);
+        conflictMissProbability -= getDetectionGain(conflictMissProbability, path.conclusiveResultProbability);
     }
 
     void addProbe() {
         addResult(1);
     }
 
-    private void addResult(double clarity) {
-        defectMissProbability -= getDetectionGain(defectMissProbability, clarity);
-        expectedResultCount += clarity;
+    private void addResult(double conclusiveResultProbability) {
+        defectMissProbability -= getDetectionGain(defectMissProbability, conclusiveResultProbability);
+        expectedResultCount += conclusiveResultProbability;
         secondResultNeed = Bounds.clamp(2 - expectedResultCount, 0, 1);
-        falseAlarmGain = falseAlarmProbability * Bounds.min(1, expectedResultCount) * secondResultNeed;
+        falsePositiveGain = falsePositiveProbability * Bounds.min(1, expectedResultCount) * secondResultNeed;
     }
 
     /** Returns the probability that the builds added so far do not decide the head, given that {@code path} holds. */
-    private double getNeedProbability(FundedPath path) {
+    private double getNeedProbability(CandidatePath path) {
         if (path.failed) {
             return path.runningCount == 0 ? belief.getSoundProbability() : 0;
         }
@@ -168,13 +168,14 @@ final class BuildValuation {
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
-    private double getRevealedProbability(double clarity) {
-        return defectUncertainty * getDetectionGain(defectMissProbability, clarity) + falseAlarmGain * clarity;
+    private double getRevealedProbability(double conclusiveResultProbability) {
+        return defectUncertainty * getDetectionGain(defectMissProbability, conclusiveResultProbability)
+                + falsePositiveGain * conclusiveResultProbability;
     }
 
     /** The same dependencies tend to fail every build of a head, so only a clearer build adds detection. */
-    private static double getDetectionGain(double missProbability, double clarity) {
-        return Bounds.max(0, clarity - (1 - missProbability));
+    private static double getDetectionGain(double missProbability, double conclusiveResultProbability) {
+        return Bounds.max(0, conclusiveResultProbability - (1 - missProbability));
     }
 
     private double getHarmlessProbability(int dependencyIndex) {

@@ -1,12 +1,12 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildState;
-import io.mergeq.core.CancelReason;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.planner.prior.DurationPrior;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +30,13 @@ final class CandidateStream {
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final @Nullable FailureScope scope;
-    private @Nullable FundedPath newestPath;
+    private @Nullable CandidatePath newestPath;
     private int nextRank;
-    private @Nullable FundedPath nextPath;
+    private @Nullable CandidatePath nextPath;
     private boolean hasProbe;
     private boolean probeInterrupted;
 
-    private @Nullable FundedPath bestPath;
+    private @Nullable CandidatePath bestPath;
     private double bestValue;
     private @Nullable Build worstBuild;
     private double worstValue = Double.POSITIVE_INFINITY;
@@ -82,7 +82,7 @@ final class CandidateStream {
 
     /** Returns the command that funds the best candidate, and advances as if it were applied. */
     Command.FundBuild takeBest() {
-        FundedPath path = bestPath;
+        CandidatePath path = bestPath;
         BuildKind kind =
                 path == null ? BuildKind.PROBE : path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
 
@@ -102,13 +102,13 @@ final class CandidateStream {
 
     /** Returns a linked list of the paths that are decided or running, and the likeliest path that is neither. */
     @Nullable
-    FundedPath getNewestPath() {
+    CandidatePath getNewestPath() {
         return newestPath;
     }
 
     private void addRunningBuild(TrackedBuild tracked) {
         Build build = tracked.getBuild();
-        FundedPath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
+        CandidatePath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         // Preemption forfeits the elapsed time and saves only the remaining time.
@@ -118,13 +118,16 @@ final class CandidateStream {
             worstBuild = build;
         }
         addBuild(path, build.getKind(), nowMs + remainingMs);
-        double clarity = path == null ? 1 : path.clarity;
+        double conclusiveResultProbability = path == null ? 1 : path.conclusiveResultProbability;
         head.untestedRiskFactor = Bounds.min(
                 head.untestedRiskFactor,
-                1 - SURVIVAL_EVIDENCE_SHARE * clarity * (1 - durations.getSurvivalRatio(elapsedMs)));
+                1
+                        - SURVIVAL_EVIDENCE_SHARE
+                                * conclusiveResultProbability
+                                * (1 - durations.getSurvivalRatio(elapsedMs)));
     }
 
-    private void addBuild(@Nullable FundedPath path, BuildKind kind, double finishMs) {
+    private void addBuild(@Nullable CandidatePath path, BuildKind kind, double finishMs) {
         if (path == null) {
             hasProbe = true;
             valuation.addProbe();
@@ -134,13 +137,13 @@ final class CandidateStream {
             path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
             path.earliestFinishMs = Bounds.min(path.earliestFinishMs, finishMs);
         }
-        if (path == null || path.clarity > 0.4) {
+        if (path == null || path.conclusiveResultProbability > 0.4) {
             head.nextResultAtMs = Bounds.min(head.nextResultAtMs, finishMs);
         }
     }
 
     /** Returns the value of one more build of {@code path}, or of a probe if that is null. */
-    private double getValue(@Nullable FundedPath path) {
+    private double getValue(@Nullable CandidatePath path) {
         double value = path == null ? valuation.getProbeValue() : valuation.getPathValue(path);
         boolean isReplacement =
                 path == null ? probeInterrupted : path.interrupted && path.runningCount == 0 && !path.decided;
@@ -156,7 +159,7 @@ final class CandidateStream {
         }
         bestPath = null;
         bestValue = hasProbe ? 0 : getValue(null);
-        for (FundedPath path = newestPath; path != null; path = path.previous) {
+        for (CandidatePath path = newestPath; path != null; path = path.previous) {
             if (path.valueBound <= bestValue) {
                 continue;
             }
@@ -171,15 +174,15 @@ final class CandidateStream {
         }
     }
 
-    private FundedPath getPath(List<Head> excluded) {
+    private CandidatePath getPath(List<Head> excluded) {
         long key = Head.computePathKey(excluded);
         // A head has few paths, and selectBest visits them all anyway.
-        for (FundedPath known = newestPath; known != null; known = known.previous) {
+        for (CandidatePath known = newestPath; known != null; known = known.previous) {
             if (known.key == key) {
                 return known;
             }
         }
-        FundedPath path = valuation.createPath(excluded, key, distribution.getScore(excluded));
+        CandidatePath path = valuation.createPath(excluded, key, distribution.getScore(excluded));
         path.failed = scope != null && scope.isDecided(excluded);
         path.previous = newestPath;
         newestPath = path;

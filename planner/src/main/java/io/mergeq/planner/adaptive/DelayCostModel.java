@@ -38,7 +38,7 @@ final class DelayCostModel {
     private static final double TAIL_RATE = 7;
     private static final double URGENT_RATE = 1000;
 
-    /** The dearer slots are, the less the tail counts: a queue that falls behind needs throughput first. */
+    /** The higher the slot price, the less the tail counts: a queue that falls behind needs throughput first. */
     private static final double TAIL_PRICE_EXPONENT = 0.7;
 
     /** Keeps two late ancestors of one change from each making the other's builds worthless. */

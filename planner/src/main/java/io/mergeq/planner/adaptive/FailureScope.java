@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;

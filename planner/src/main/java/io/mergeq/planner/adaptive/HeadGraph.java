@@ -1,7 +1,7 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Collection;

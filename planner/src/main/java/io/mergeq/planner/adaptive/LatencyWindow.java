@@ -1,6 +1,6 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.queue.ChangeOutcome;
 import java.util.Arrays;
 
 /** The latencies of the latest landed changes. */

@@ -19,12 +19,12 @@ record ReadinessForecast(
     /** The first result about a dependency does not always settle its outcome. */
     private static final double EVIDENCE_WAIT_FACTOR = 1.25;
 
-    static ReadinessForecast of(Head head, @Nullable FundedPath newestPath, long nowMs, double timeScaleMs) {
+    static ReadinessForecast of(Head head, @Nullable CandidatePath newestPath, long nowMs, double timeScaleMs) {
         double decidedProbability = 0;
         double runningProbability = 0;
         double nextProbability = 0;
         double weightedRemainingMs = 0;
-        for (FundedPath path = newestPath; path != null; path = path.previous) {
+        for (CandidatePath path = newestPath; path != null; path = path.previous) {
             if (path.decided || path.failed) {
                 decidedProbability += path.probability;
             } else if (path.runningCount > 0) {

@@ -1,10 +1,10 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildState;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

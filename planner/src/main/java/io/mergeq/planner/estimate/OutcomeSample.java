@@ -1,9 +1,9 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeOutcome;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.ChangeOutcome;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.mergeq.planner.estimate;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildResult;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;

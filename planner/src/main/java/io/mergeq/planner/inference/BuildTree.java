@@ -1,7 +1,7 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.ChangeId;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import java.util.Set;
 

@@ -1,8 +1,8 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -43,9 +43,9 @@ public final class ChangeBelief {
     final List<FailureGroup> ownFailureGroups = new ArrayList<>(0);
 
     /** The possible prerequisites that no failed build has exercised. They are too unlikely to need a {@link Cause}. */
-    final List<SharedTargets> dormantPrerequisites;
+    final List<SharedTargets> unexercisedPrerequisites;
 
-    /** The prior of each of the {@link #dormantPrerequisites}. */
+    /** The prior of each of the {@link #unexercisedPrerequisites}. */
     double prerequisiteProbability;
 
     /** The build of the newest {@link BuildTree} that includes this change. */
@@ -70,7 +70,7 @@ public final class ChangeBelief {
     ChangeBelief(ChangeSpec spec, int dependencyCount, Collection<ChangeBelief> staleBeliefs) {
         this.spec = spec;
         this.causes = new ArrayList<>(dependencyCount + 1);
-        this.dormantPrerequisites = new ArrayList<>(dependencyCount);
+        this.unexercisedPrerequisites = new ArrayList<>(dependencyCount);
         this.sharedTargets = new IdentityHashMap<>(dependencyCount);
         this.staleBeliefs = staleBeliefs;
         allTargets.set(0, spec.targets().size());
@@ -210,7 +210,7 @@ public final class ChangeBelief {
         partnerCauses.clear();
         causes.clear();
         sharedTargets.clear();
-        dormantPrerequisites.clear();
+        unexercisedPrerequisites.clear();
 
         suspicions.clear();
         ownFailureGroups.clear();

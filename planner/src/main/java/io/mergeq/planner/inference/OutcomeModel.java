@@ -1,10 +1,10 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -103,7 +103,7 @@ public final class OutcomeModel {
                         dependency,
                         shared.inDependent(),
                         conflictProbability / partnerCount));
-                belief.dormantPrerequisites.add(shared);
+                belief.unexercisedPrerequisites.add(shared);
             }
         }
         belief.prerequisiteProbability = priors.getPrerequisiteProbability() / Math.max(1, partnerCount);
@@ -133,7 +133,7 @@ public final class OutcomeModel {
             return;
         }
         BuildTree tree = createTree(build);
-        head.dormantPrerequisites.removeIf(shared -> !tree.containsChange(shared.dependency()));
+        head.unexercisedPrerequisites.removeIf(shared -> !tree.containsChange(shared.dependency()));
         forEachChangeInTree(head, tree, (change, exercisedTargets) -> {
             for (Cause cause : change.causes) {
                 if (cause.isActiveIn(tree)) {
@@ -250,7 +250,7 @@ public final class OutcomeModel {
 
     private static void collectCandidates(
             ChangeBelief change, BitSet failedTargets, BuildTree tree, List<Cause> candidates) {
-        change.dormantPrerequisites.removeIf(shared -> {
+        change.unexercisedPrerequisites.removeIf(shared -> {
             boolean isExercised =
                     shared.inDependent().intersects(failedTargets) && !tree.containsChange(shared.dependency());
             if (isExercised) {

@@ -1,10 +1,10 @@
 package io.mergeq.planner.prior;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeOutcome;
 import java.util.Objects;
 
 /** Learns how long builds take, and how well one build of a change predicts the duration of its next. */

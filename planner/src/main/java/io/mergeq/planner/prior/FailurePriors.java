@@ -1,12 +1,12 @@
 package io.mergeq.planner.prior;
 
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
 import java.util.List;
 
 /** The probabilities, before any build of a change, that it is defective, that a build flakes, or that it is withdrawn. */

@@ -1,15 +1,15 @@
 package io.mergeq.planner.adaptive;
 
-import static io.mergeq.core.BuildKind.PROBE;
-import static io.mergeq.core.BuildKind.SPECULATIVE;
-import static io.mergeq.core.BuildResult.FAILED;
-import static io.mergeq.core.BuildResult.PASSED;
+import static io.mergeq.core.ledger.BuildKind.PROBE;
+import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
+import static io.mergeq.core.ledger.BuildResult.FAILED;
+import static io.mergeq.core.ledger.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.Build;
-import io.mergeq.core.BuildState;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import java.util.List;

@@ -2,14 +2,14 @@ package io.mergeq.planner.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
 import io.mergeq.core.Command;
-import io.mergeq.core.InMemoryChangeHistory;
-import io.mergeq.core.Payload;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Submission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;

@@ -2,11 +2,11 @@ package io.mergeq.planner.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.prior.FailurePriors;

@@ -3,8 +3,8 @@ package io.mergeq.planner.inference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

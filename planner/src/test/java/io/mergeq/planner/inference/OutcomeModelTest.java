@@ -1,13 +1,13 @@
 package io.mergeq.planner.inference;
 
-import static io.mergeq.core.BuildKind.PROBE;
-import static io.mergeq.core.BuildKind.SPECULATIVE;
-import static io.mergeq.core.BuildResult.FAILED;
-import static io.mergeq.core.BuildResult.PASSED;
+import static io.mergeq.core.ledger.BuildKind.PROBE;
+import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
+import static io.mergeq.core.ledger.BuildResult.FAILED;
+import static io.mergeq.core.ledger.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import org.junit.jupiter.api.Test;

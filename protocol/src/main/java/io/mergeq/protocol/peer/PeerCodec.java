@@ -2,7 +2,7 @@ package io.mergeq.protocol.peer;
 
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.storage.CommandCodec;
 import java.util.List;
 import java.util.Optional;

@@ -3,11 +3,11 @@ package io.mergeq.protocol.session;
 import static io.mergeq.protocol.session.WorkerMessageCodec.decodeBuildIds;
 import static io.mergeq.protocol.session.WorkerMessageCodec.encodeBuildIds;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRequest;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.protocol.storage.ChangeCodec;
 import io.mergeq.protocol.storage.TypesProto;
 import java.util.stream.Collectors;

@@ -1,8 +1,8 @@
 package io.mergeq.protocol.session;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.SessionId;
 import java.util.List;
 
 /** A message from a worker to the coordinator that it is connected to. */

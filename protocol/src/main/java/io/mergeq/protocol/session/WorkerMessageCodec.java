@@ -1,7 +1,7 @@
 package io.mergeq.protocol.session;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.storage.BuildCodec;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BranchSubmission;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
 
 /** Converts a {@link BranchSubmission} to and from its stored form. */
 final class BranchSubmissionCodec {

@@ -1,18 +1,18 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BuildCompletion;
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.BuildRecord;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.BuildSpec;
-import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.MergeFailure;
-import io.mergeq.core.SessionId;
-import io.mergeq.core.WorkerSession;
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.util.List;
 
 /** Converts builds and worker sessions to and from Protobuf messages. */

@@ -2,10 +2,10 @@ package io.mergeq.protocol.storage;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
-import io.mergeq.core.Payload;
-import io.mergeq.core.Submission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import java.util.List;
 
 /** Converts submitted changes to and from Protobuf messages. */

@@ -1,12 +1,14 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildKind;
-import io.mergeq.core.ChangeId;
 import io.mergeq.core.Command;
+import io.mergeq.core.CommandVisitor;
+import io.mergeq.core.ControlVisitor;
 import io.mergeq.core.MainlineCommand;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 
 /** Converts commands and their rejections to and from Protobuf messages. */
 public final class CommandCodec {
@@ -14,73 +16,7 @@ public final class CommandCodec {
 
     public static LogProto.Command encodeCommand(Command command) {
         var message = LogProto.Command.newBuilder();
-        if (command instanceof Command.InitializeQueue initialize) {
-            message.getInitializeQueueBuilder().setBudget(initialize.budget());
-        } else if (command instanceof Command.SubmitChange submit) {
-            message.setSubmitChange(ChangeCodec.encodeSubmission(submit.submission()));
-        } else if (command instanceof Command.SubmitBranch submit) {
-            message.setSubmitBranch(BranchSubmissionCodec.encodeSubmission(submit.branch()));
-        } else if (command instanceof Command.CancelChange cancel) {
-            message.getCancelChangeBuilder()
-                    .setChange(cancel.change().value())
-                    .setActor(cancel.actor())
-                    .setAdministrator(cancel.administrator());
-        } else if (command instanceof Command.FundBuild fund) {
-            message.getFundBuildBuilder()
-                    .setHead(fund.head().value())
-                    .setKind(EnumCodec.convertEnum(fund.kind(), TypesProto.BuildKind.class))
-                    .addAllAssumesNotLanded(ChangeCodec.encodeIds(fund.assumesNotLanded()));
-        } else if (command instanceof Command.PreemptBuild preempt) {
-            message.getPreemptBuildBuilder().setBuildId(preempt.build().value());
-        } else if (command instanceof Command.FinishBuild finish) {
-            message.getFinishBuildBuilder()
-                    .setBuildId(finish.build().value())
-                    .setSession(finish.session().value())
-                    .setReport(BuildCodec.encodeReport(finish.report()));
-        } else if (command instanceof Command.FailChange fail) {
-            var failure = message.getFailChangeBuilder().setChange(fail.change().value());
-            if (fail.conflictsWith() != null) {
-                failure.setConflictsWith(fail.conflictsWith().value());
-            }
-        } else if (command instanceof Command.OpenSession open) {
-            message.getOpenSessionBuilder()
-                    .setSession(open.session().value())
-                    .setWorkerName(open.workerName())
-                    .setSlotCount(open.slotCount())
-                    .setLeaseMs(open.leaseMs());
-        } else if (command instanceof Command.SetSessionSuspected suspicion) {
-            message.getSetSessionSuspectedBuilder()
-                    .setSession(suspicion.session().value())
-                    .setSuspected(suspicion.suspected());
-        } else if (command instanceof Command.CloseSession close) {
-            var closing =
-                    message.getCloseSessionBuilder().setSession(close.session().value());
-            if (close.silentSinceMs() != null) {
-                closing.setSilentSinceMs(close.silentSinceMs());
-            }
-        } else if (command instanceof Command.ApplyControl request) {
-            message.setApplyControl(encodeControl(request));
-        } else if (command instanceof Command.SetBudget budget) {
-            message.getSetBudgetBuilder().setBudget(budget.budget()).setActor(budget.actor());
-        } else if (command instanceof Command.PauseLanding pause) {
-            message.getPauseLandingBuilder().setReason(pause.reason()).setActor(pause.actor());
-        } else if (command instanceof Command.ResumeLanding resume) {
-            message.getResumeLandingBuilder().setActor(resume.actor());
-        } else if (command instanceof Command.SetWorkerDrained drain) {
-            message.getSetWorkerDrainedBuilder()
-                    .setWorkerName(drain.workerName())
-                    .setDrained(drain.drained())
-                    .setActor(drain.actor());
-        } else if (command instanceof Command.SetChangeUrgent urgency) {
-            message.getSetChangeUrgentBuilder()
-                    .setChange(urgency.change().value())
-                    .setUrgent(urgency.urgent())
-                    .setActor(urgency.actor());
-        } else if (command instanceof MainlineCommand mainline) {
-            message.setMainline(MainlineCommandCodec.encodeCommand(mainline));
-        } else {
-            throw new IllegalArgumentException("unsupported command " + command);
-        }
+        command.accept(new Encoder(message));
         return message.build();
     }
 
@@ -88,6 +24,7 @@ public final class CommandCodec {
         return switch (message.getTypeCase()) {
             case INITIALIZE_QUEUE ->
                 new Command.InitializeQueue(message.getInitializeQueue().getBudget());
+            case RAISE_RULES_VERSION -> new Command.RaiseRulesVersion(message.getRaiseRulesVersion());
             case SUBMIT_CHANGE -> new Command.SubmitChange(ChangeCodec.decodeSubmission(message.getSubmitChange()));
             case SUBMIT_BRANCH ->
                 new Command.SubmitBranch(BranchSubmissionCodec.decodeSubmission(message.getSubmitBranch()));
@@ -182,5 +119,136 @@ public final class CommandCodec {
 
     public static Rejection decodeRejection(LogProto.Rejection message) {
         return new Rejection(EnumCodec.convertEnum(message.getReason(), Rejection.Reason.class), message.getMessage());
+    }
+
+    private record Encoder(LogProto.Command.Builder message)
+            implements CommandVisitor<RuntimeException>, ControlVisitor<RuntimeException> {
+        @Override
+        public void visit(Command.InitializeQueue initialize) {
+            message.getInitializeQueueBuilder().setBudget(initialize.budget());
+        }
+
+        @Override
+        public void visit(Command.RaiseRulesVersion raise) {
+            message.setRaiseRulesVersion(raise.version());
+        }
+
+        @Override
+        public void visit(Command.SubmitChange submit) {
+            message.setSubmitChange(ChangeCodec.encodeSubmission(submit.submission()));
+        }
+
+        @Override
+        public void visit(Command.SubmitBranch submit) {
+            message.setSubmitBranch(BranchSubmissionCodec.encodeSubmission(submit.branch()));
+        }
+
+        @Override
+        public void visit(Command.CancelChange cancel) {
+            message.getCancelChangeBuilder()
+                    .setChange(cancel.change().value())
+                    .setActor(cancel.actor())
+                    .setAdministrator(cancel.administrator());
+        }
+
+        @Override
+        public void visit(Command.FundBuild fund) {
+            message.getFundBuildBuilder()
+                    .setHead(fund.head().value())
+                    .setKind(EnumCodec.convertEnum(fund.kind(), TypesProto.BuildKind.class))
+                    .addAllAssumesNotLanded(ChangeCodec.encodeIds(fund.assumesNotLanded()));
+        }
+
+        @Override
+        public void visit(Command.PreemptBuild preempt) {
+            message.getPreemptBuildBuilder().setBuildId(preempt.build().value());
+        }
+
+        @Override
+        public void visit(Command.FinishBuild finish) {
+            message.getFinishBuildBuilder()
+                    .setBuildId(finish.build().value())
+                    .setSession(finish.session().value())
+                    .setReport(BuildCodec.encodeReport(finish.report()));
+        }
+
+        @Override
+        public void visit(Command.FailChange fail) {
+            var failure = message.getFailChangeBuilder().setChange(fail.change().value());
+            if (fail.conflictsWith() != null) {
+                failure.setConflictsWith(fail.conflictsWith().value());
+            }
+        }
+
+        @Override
+        public void visit(Command.OpenSession open) {
+            message.getOpenSessionBuilder()
+                    .setSession(open.session().value())
+                    .setWorkerName(open.workerName())
+                    .setSlotCount(open.slotCount())
+                    .setLeaseMs(open.leaseMs());
+        }
+
+        @Override
+        public void visit(Command.SetSessionSuspected suspicion) {
+            message.getSetSessionSuspectedBuilder()
+                    .setSession(suspicion.session().value())
+                    .setSuspected(suspicion.suspected());
+        }
+
+        @Override
+        public void visit(Command.CloseSession close) {
+            var closing =
+                    message.getCloseSessionBuilder().setSession(close.session().value());
+            if (close.silentSinceMs() != null) {
+                closing.setSilentSinceMs(close.silentSinceMs());
+            }
+        }
+
+        @Override
+        public void visit(Command.ApplyControl request) {
+            message.setApplyControl(encodeControl(request));
+        }
+
+        @Override
+        public void visit(Command.SetBudget budget) {
+            message.getSetBudgetBuilder().setBudget(budget.budget()).setActor(budget.actor());
+        }
+
+        @Override
+        public void visit(Command.PauseLanding pause) {
+            message.getPauseLandingBuilder().setReason(pause.reason()).setActor(pause.actor());
+        }
+
+        @Override
+        public void visit(Command.ResumeLanding resume) {
+            message.getResumeLandingBuilder().setActor(resume.actor());
+        }
+
+        @Override
+        public void visit(Command.SetWorkerDrained drain) {
+            message.getSetWorkerDrainedBuilder()
+                    .setWorkerName(drain.workerName())
+                    .setDrained(drain.drained())
+                    .setActor(drain.actor());
+        }
+
+        @Override
+        public void visit(Command.SetChangeUrgent urgency) {
+            message.getSetChangeUrgentBuilder()
+                    .setChange(urgency.change().value())
+                    .setUrgent(urgency.urgent())
+                    .setActor(urgency.actor());
+        }
+
+        @Override
+        public void visit(MainlineCommand mainline) {
+            message.setMainline(MainlineCommandCodec.encodeCommand(mainline));
+        }
+
+        @Override
+        public void visit(Command.Control control) {
+            control.accept((ControlVisitor<RuntimeException>) this);
+        }
     }
 }

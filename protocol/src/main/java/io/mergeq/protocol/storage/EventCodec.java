@@ -1,10 +1,11 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.CancelReason;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueEventVisitor;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 
@@ -17,52 +18,7 @@ public final class EventCodec {
 
     public static byte[] encodeEvent(long timeMs, QueueEvent event) {
         var message = EventProto.QueueEvent.newBuilder().setTimeMs(timeMs);
-        if (event instanceof QueueEvent.QueueInitialized initialized) {
-            message.getQueueInitializedBuilder().setBudget(initialized.budget());
-        } else if (event instanceof QueueEvent.ChangeAccepted accepted) {
-            message.getChangeAcceptedBuilder()
-                    .setSpec(ChangeCodec.encodeSpec(accepted.spec()))
-                    .setSequence(accepted.sequence());
-        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-            message.getChangeResolvedBuilder()
-                    .setChange(resolved.outcome().spec().id().value());
-        } else if (event instanceof QueueEvent.BuildFunded funded) {
-            message.setBuildFunded(BuildCodec.encodeSpec(funded.build()));
-        } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
-            message.getBuildCancelRequestedBuilder()
-                    .setSpec(BuildCodec.encodeSpec(cancel.build()))
-                    .setReason(EnumCodec.convertEnum(cancel.reason(), TypesProto.CancelReason.class));
-        } else if (event instanceof QueueEvent.BuildFinished finished) {
-            message.getBuildFinishedBuilder()
-                    .setSpec(BuildCodec.encodeSpec(finished.build()))
-                    .setReport(BuildCodec.encodeReport(finished.report()));
-        } else if (event instanceof QueueEvent.SessionOpened opened) {
-            message.setSessionOpened(BuildCodec.encodeSession(opened.session()));
-        } else if (event instanceof QueueEvent.SessionSuspicionChanged suspicion) {
-            message.setSessionSuspicionChanged(BuildCodec.encodeSession(suspicion.session()));
-        } else if (event instanceof QueueEvent.SessionClosed closed) {
-            message.setSessionClosed(BuildCodec.encodeSession(closed.session()));
-        } else if (event instanceof QueueEvent.BudgetChanged budget) {
-            message.getBudgetChangedBuilder().setBudget(budget.budget()).setActor(budget.actor());
-        } else if (event instanceof QueueEvent.LandingPaused paused) {
-            message.getLandingPausedBuilder().setReason(paused.reason()).setActor(paused.actor());
-        } else if (event instanceof QueueEvent.LandingResumed resumed) {
-            message.getLandingResumedBuilder().setActor(resumed.actor());
-        } else if (event instanceof QueueEvent.WorkerDrainChanged drain) {
-            message.getWorkerDrainChangedBuilder()
-                    .setWorkerName(drain.workerName())
-                    .setDrained(drain.drained())
-                    .setActor(drain.actor());
-        } else if (event instanceof QueueEvent.UrgencyChanged urgency) {
-            message.getUrgencyChangedBuilder()
-                    .setChange(urgency.change().value())
-                    .setUrgent(urgency.urgent())
-                    .setActor(urgency.actor());
-        } else if (event instanceof MainlineEvent mainline) {
-            message.setMainline(MainlineEventCodec.encodeEvent(mainline));
-        } else {
-            throw new IllegalArgumentException("unsupported event " + event);
-        }
+        event.accept(new Encoder(message));
         return message.build().toByteArray();
     }
 
@@ -118,5 +74,95 @@ public final class EventCodec {
             case TYPE_NOT_SET -> throw new StoredFormatException("event has a type that this release does not support");
         };
         return new TimedEvent(message.getTimeMs(), event);
+    }
+
+    private record Encoder(EventProto.QueueEvent.Builder message) implements QueueEventVisitor {
+        @Override
+        public void visit(QueueEvent.QueueInitialized initialized) {
+            message.getQueueInitializedBuilder().setBudget(initialized.budget());
+        }
+
+        @Override
+        public void visit(QueueEvent.ChangeAccepted accepted) {
+            message.getChangeAcceptedBuilder()
+                    .setSpec(ChangeCodec.encodeSpec(accepted.spec()))
+                    .setSequence(accepted.sequence());
+        }
+
+        @Override
+        public void visit(QueueEvent.ChangeResolved resolved) {
+            message.getChangeResolvedBuilder()
+                    .setChange(resolved.outcome().spec().id().value());
+        }
+
+        @Override
+        public void visit(QueueEvent.BuildFunded funded) {
+            message.setBuildFunded(BuildCodec.encodeSpec(funded.build()));
+        }
+
+        @Override
+        public void visit(QueueEvent.BuildCancelRequested cancel) {
+            message.getBuildCancelRequestedBuilder()
+                    .setSpec(BuildCodec.encodeSpec(cancel.build()))
+                    .setReason(EnumCodec.convertEnum(cancel.reason(), TypesProto.CancelReason.class));
+        }
+
+        @Override
+        public void visit(QueueEvent.BuildFinished finished) {
+            message.getBuildFinishedBuilder()
+                    .setSpec(BuildCodec.encodeSpec(finished.build()))
+                    .setReport(BuildCodec.encodeReport(finished.report()));
+        }
+
+        @Override
+        public void visit(QueueEvent.SessionOpened opened) {
+            message.setSessionOpened(BuildCodec.encodeSession(opened.session()));
+        }
+
+        @Override
+        public void visit(QueueEvent.SessionSuspicionChanged suspicion) {
+            message.setSessionSuspicionChanged(BuildCodec.encodeSession(suspicion.session()));
+        }
+
+        @Override
+        public void visit(QueueEvent.SessionClosed closed) {
+            message.setSessionClosed(BuildCodec.encodeSession(closed.session()));
+        }
+
+        @Override
+        public void visit(QueueEvent.BudgetChanged budget) {
+            message.getBudgetChangedBuilder().setBudget(budget.budget()).setActor(budget.actor());
+        }
+
+        @Override
+        public void visit(QueueEvent.LandingPaused paused) {
+            message.getLandingPausedBuilder().setReason(paused.reason()).setActor(paused.actor());
+        }
+
+        @Override
+        public void visit(QueueEvent.LandingResumed resumed) {
+            message.getLandingResumedBuilder().setActor(resumed.actor());
+        }
+
+        @Override
+        public void visit(QueueEvent.WorkerDrainChanged drain) {
+            message.getWorkerDrainChangedBuilder()
+                    .setWorkerName(drain.workerName())
+                    .setDrained(drain.drained())
+                    .setActor(drain.actor());
+        }
+
+        @Override
+        public void visit(QueueEvent.UrgencyChanged urgency) {
+            message.getUrgencyChangedBuilder()
+                    .setChange(urgency.change().value())
+                    .setUrgent(urgency.urgent())
+                    .setActor(urgency.actor());
+        }
+
+        @Override
+        public void visit(MainlineEvent mainline) {
+            message.setMainline(MainlineEventCodec.encodeEvent(mainline));
+        }
     }
 }

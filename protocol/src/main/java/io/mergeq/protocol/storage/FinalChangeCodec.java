@@ -1,12 +1,12 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.FinalChange;
-import io.mergeq.core.Submission;
-import io.mergeq.core.Verdict;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.Verdict;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 

@@ -1,12 +1,12 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.LandingIntent;
-import io.mergeq.core.MainlineBreakage;
-import io.mergeq.core.MainlineRewrite;
-import io.mergeq.core.MainlineSnapshot;
-import io.mergeq.core.MainlineUpdate;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.mainline.MainlineSnapshot;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import java.util.Optional;
 

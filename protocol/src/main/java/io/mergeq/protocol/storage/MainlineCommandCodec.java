@@ -1,8 +1,9 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
 import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.MainlineCommandVisitor;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import java.util.Optional;
 
 /** Converts mainline commands to and from Protobuf messages. */
@@ -11,31 +12,7 @@ final class MainlineCommandCodec {
 
     static MainlineProto.MainlineCommand encodeCommand(MainlineCommand command) {
         var message = MainlineProto.MainlineCommand.newBuilder();
-        if (command instanceof MainlineCommand.UpdateMainline update) {
-            message.getUpdateMainlineBuilder()
-                    .setUpdate(MainlineCodec.encodeUpdate(update.update()))
-                    .setExpectedSequence(update.expectedSequence())
-                    .setLandsWithoutBuild(update.landsWithoutBuild());
-        } else if (command instanceof MainlineCommand.BeginLanding begin) {
-            message.setBeginLanding(MainlineCodec.encodeIntent(begin.intent()));
-        } else if (command instanceof MainlineCommand.CompleteLanding complete) {
-            message.setCompleteLanding(complete.intentId());
-        } else if (command instanceof MainlineCommand.AbandonLanding abandon) {
-            message.getAbandonLandingBuilder().setIntentId(abandon.intentId()).setReason(abandon.reason());
-        } else if (command instanceof MainlineCommand.RejectChange reject) {
-            message.getRejectChangeBuilder()
-                    .setChange(reject.change().value())
-                    .setMainlineCommit(reject.mainlineCommit())
-                    .setReason(EnumCodec.convertEnum(reject.reason(), TypesProto.Verdict.Failed.Reason.class))
-                    .setMessage(reject.message());
-        } else if (command instanceof MainlineCommand.SetRemoteError error) {
-            var remoteError = message.getSetRemoteErrorBuilder();
-            Optional.ofNullable(error.message()).ifPresent(remoteError::setMessage);
-        } else if (command instanceof MainlineCommand.RecheckMainline) {
-            message.setRecheckMainline(MainlineProto.MainlineCommand.RecheckMainline.getDefaultInstance());
-        } else {
-            throw new IllegalArgumentException("unsupported command " + command);
-        }
+        command.accept(new Encoder(message));
         return message.build();
     }
 
@@ -71,5 +48,51 @@ final class MainlineCommandCodec {
             case TYPE_NOT_SET ->
                 throw new StoredFormatException("mainline command has a type that this release does not support");
         };
+    }
+
+    private record Encoder(MainlineProto.MainlineCommand.Builder message)
+            implements MainlineCommandVisitor<RuntimeException> {
+        @Override
+        public void visit(MainlineCommand.UpdateMainline update) {
+            message.getUpdateMainlineBuilder()
+                    .setUpdate(MainlineCodec.encodeUpdate(update.update()))
+                    .setExpectedSequence(update.expectedSequence())
+                    .setLandsWithoutBuild(update.landsWithoutBuild());
+        }
+
+        @Override
+        public void visit(MainlineCommand.BeginLanding begin) {
+            message.setBeginLanding(MainlineCodec.encodeIntent(begin.intent()));
+        }
+
+        @Override
+        public void visit(MainlineCommand.CompleteLanding complete) {
+            message.setCompleteLanding(complete.intentId());
+        }
+
+        @Override
+        public void visit(MainlineCommand.AbandonLanding abandon) {
+            message.getAbandonLandingBuilder().setIntentId(abandon.intentId()).setReason(abandon.reason());
+        }
+
+        @Override
+        public void visit(MainlineCommand.RejectChange reject) {
+            message.getRejectChangeBuilder()
+                    .setChange(reject.change().value())
+                    .setMainlineCommit(reject.mainlineCommit())
+                    .setReason(EnumCodec.convertEnum(reject.reason(), TypesProto.Verdict.Failed.Reason.class))
+                    .setMessage(reject.message());
+        }
+
+        @Override
+        public void visit(MainlineCommand.SetRemoteError error) {
+            var remoteError = message.getSetRemoteErrorBuilder();
+            Optional.ofNullable(error.message()).ifPresent(remoteError::setMessage);
+        }
+
+        @Override
+        public void visit(MainlineCommand.RecheckMainline unused) {
+            message.setRecheckMainline(MainlineProto.MainlineCommand.RecheckMainline.getDefaultInstance());
+        }
     }
 }

@@ -1,9 +1,10 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.HoldReason;
 import io.mergeq.core.MainlineEvent;
+import io.mergeq.core.MainlineEventVisitor;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 
 /** Converts mainline events to and from Protobuf messages. */
@@ -12,32 +13,7 @@ final class MainlineEventCodec {
 
     static MainlineProto.MainlineEvent encodeEvent(MainlineEvent event) {
         var message = MainlineProto.MainlineEvent.newBuilder();
-        if (event instanceof MainlineEvent.MainlineUpdated updated) {
-            message.setMainlineUpdated(MainlineCodec.encodeUpdate(updated.update()));
-        } else if (event instanceof MainlineEvent.MainlineBroken broken) {
-            message.setMainlineBroken(MainlineCodec.encodeBreakage(broken.breakage()));
-        } else if (event instanceof MainlineEvent.MainlineVerified verified) {
-            message.setMainlineVerified(verified.build().value());
-        } else if (event instanceof MainlineEvent.LandingBegun begun) {
-            message.setLandingBegun(MainlineCodec.encodeIntent(begun.intent()));
-        } else if (event instanceof MainlineEvent.LandingAbandoned abandoned) {
-            message.getLandingAbandonedBuilder()
-                    .setIntentId(abandoned.intentId())
-                    .setReason(abandoned.reason());
-        } else if (event instanceof MainlineEvent.BuildsInvalidated invalidated) {
-            message.setBuildsInvalidated(invalidated.change().value());
-        } else if (event instanceof MainlineEvent.ChangeHeld held) {
-            message.getChangeHeldBuilder()
-                    .setChange(held.change().value())
-                    .setReason(EnumCodec.convertEnum(held.reason(), MainlineProto.HoldReason.class));
-        } else if (event instanceof MainlineEvent.ChangeReleased released) {
-            message.getChangeReleasedBuilder()
-                    .setChange(released.change().value())
-                    .setSequence(released.sequence())
-                    .addAllTargets(released.targets());
-        } else {
-            throw new IllegalArgumentException("unsupported event " + event);
-        }
+        event.accept(new Encoder(message));
         return message.build();
     }
 
@@ -70,5 +46,54 @@ final class MainlineEventCodec {
             case TYPE_NOT_SET ->
                 throw new StoredFormatException("mainline event has a type that this release does not support");
         };
+    }
+
+    private record Encoder(MainlineProto.MainlineEvent.Builder message) implements MainlineEventVisitor {
+        @Override
+        public void visit(MainlineEvent.MainlineUpdated updated) {
+            message.setMainlineUpdated(MainlineCodec.encodeUpdate(updated.update()));
+        }
+
+        @Override
+        public void visit(MainlineEvent.MainlineBroken broken) {
+            message.setMainlineBroken(MainlineCodec.encodeBreakage(broken.breakage()));
+        }
+
+        @Override
+        public void visit(MainlineEvent.MainlineVerified verified) {
+            message.setMainlineVerified(verified.build().value());
+        }
+
+        @Override
+        public void visit(MainlineEvent.LandingBegun begun) {
+            message.setLandingBegun(MainlineCodec.encodeIntent(begun.intent()));
+        }
+
+        @Override
+        public void visit(MainlineEvent.LandingAbandoned abandoned) {
+            message.getLandingAbandonedBuilder()
+                    .setIntentId(abandoned.intentId())
+                    .setReason(abandoned.reason());
+        }
+
+        @Override
+        public void visit(MainlineEvent.BuildsInvalidated invalidated) {
+            message.setBuildsInvalidated(invalidated.change().value());
+        }
+
+        @Override
+        public void visit(MainlineEvent.ChangeHeld held) {
+            message.getChangeHeldBuilder()
+                    .setChange(held.change().value())
+                    .setReason(EnumCodec.convertEnum(held.reason(), MainlineProto.HoldReason.class));
+        }
+
+        @Override
+        public void visit(MainlineEvent.ChangeReleased released) {
+            message.getChangeReleasedBuilder()
+                    .setChange(released.change().value())
+                    .setSequence(released.sequence())
+                    .addAllTargets(released.targets());
+        }
     }
 }

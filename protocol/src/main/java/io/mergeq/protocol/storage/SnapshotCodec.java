@@ -7,11 +7,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import io.mergeq.core.ControlLog;
-import io.mergeq.core.FinalState;
-import io.mergeq.core.HoldReason;
-import io.mergeq.core.LandingPause;
 import io.mergeq.core.QueueSnapshot;
-import io.mergeq.core.SessionId;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.LandingPause;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -77,6 +78,9 @@ public final class SnapshotCodec {
                 .setMainline(MainlineCodec.encodeSnapshot(snapshot.mainline()))
                 .addAllDrainedWorkers(snapshot.drainedWorkers())
                 .addAllOrphanedBuilds(BuildCodec.encodeRecords(snapshot.orphanedBuilds()));
+        if (snapshot.rulesVersion() > RulesVersion.V1) {
+            message.setRulesVersion(snapshot.rulesVersion());
+        }
         new TreeMap<>(snapshot.finalCounts())
                 .forEach((state, count) -> message.addFinalCountsBuilder()
                         .setState(EnumCodec.convertEnum(state, SnapshotProto.QueueSnapshot.FinalCount.State.class))
@@ -101,6 +105,7 @@ public final class SnapshotCodec {
                         SnapshotProto.QueueSnapshot.FinalCount::getCount));
         var pause = message.getLandingPause();
         return new QueueSnapshot(
+                Math.max(RulesVersion.V1, message.getRulesVersion()),
                 message.getQueueInitialized(),
                 new ControlLog(
                         message.getControlVersion(),

@@ -1,6 +1,6 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeSpec;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeOutcome;
 import io.mergeq.core.Command;
-import io.mergeq.core.FinalChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,12 +22,13 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class StoredFormatTest {
-    private static final LogEntry ENTRY = new LogEntry(7, List.of(new Command.SetBudget(800, "admin")));
+    private static final CommandBatch ENTRY = new CommandBatch(7, List.of(new Command.SetBudget(800, "admin")));
 
     @Property(seed = "1", tries = 500)
     void logEntryRoundTrips(@ForAll long seed) {
-        LogEntry entry = new RandomValues(seed).generateValue(LogEntry.class);
-        assertThat(LogEntryCodec.decodeEntry(LogEntryCodec.encodeEntry(entry))).isEqualTo(entry);
+        CommandBatch entry = new RandomValues(seed).generateValue(CommandBatch.class);
+        assertThat(CommandBatchCodec.decodeEntry(CommandBatchCodec.encodeEntry(entry)))
+                .isEqualTo(entry);
     }
 
     @Property(seed = "1", tries = 200)
@@ -76,12 +77,12 @@ class StoredFormatTest {
 
     @Test
     void detectsEveryBitFlipAndTruncation() {
-        byte[] bytes = LogEntryCodec.encodeEntry(ENTRY);
+        byte[] bytes = CommandBatchCodec.encodeEntry(ENTRY);
         for (int bitIndex = 0; bitIndex < bytes.length * Byte.SIZE; bitIndex++) {
             byte[] flipped = bytes.clone();
             flipped[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
             for (byte[] corrupt : List.of(flipped, Arrays.copyOf(bytes, bitIndex / Byte.SIZE))) {
-                assertThatThrownBy(() -> LogEntryCodec.decodeEntry(corrupt))
+                assertThatThrownBy(() -> CommandBatchCodec.decodeEntry(corrupt))
                         .isInstanceOf(StoredFormatException.class)
                         .hasMessageStartingWith("log entry is corrupt");
                 assertThatThrownBy(() -> Envelope.verifyEnvelope(ByteSource.wrap(corrupt), "file"))
@@ -92,11 +93,11 @@ class StoredFormatTest {
 
     @Test
     void rejectsUnknownFormatVersion() {
-        byte[] bytes = LogEntryCodec.encodeEntry(ENTRY);
+        byte[] bytes = CommandBatchCodec.encodeEntry(ENTRY);
         bytes[0] = 99;
         int checksumOffset = bytes.length - Integer.BYTES;
         ByteBuffer.wrap(bytes).putInt(checksumOffset, Envelope.computeChecksum(bytes, checksumOffset));
-        assertThatThrownBy(() -> LogEntryCodec.decodeEntry(bytes))
+        assertThatThrownBy(() -> CommandBatchCodec.decodeEntry(bytes))
                 .hasMessage("log entry has format version 99, but this release reads only version 1");
     }
 

@@ -10,7 +10,7 @@ import java.util.Map;
  * <p>The notice is an ordinary empty append, so a follower checks its term and log match as usual. It follows the entries on
  * the ordered stream, and its response is not needed.
  */
-record CommitNotifier(String groupId, String nodeId, Map<String, PeerClient> peers) {
+record CommitNotifier(String groupId, String nodeId, Map<String, PeerStateClient> peers) {
     private static final int TIMEOUT_MS = 5000;
 
     /** Announces the committed entry at {@code position}, which this node appended as the leader of the entry's term. */

@@ -35,7 +35,7 @@ final class GrpcRpcClient implements RpcClient {
             callback.executor().execute(() -> callback.complete(refusal, null));
             return;
         }
-        PeerClient peer = Objects.requireNonNull(dependencies.peers.get(endpoint.getIp()));
+        PeerStateClient peer = Objects.requireNonNull(dependencies.peers.get(endpoint.getIp()));
         RaftRequest envelope = RaftMessages.encodeRequest(endpoint.getIp(), (Message) request);
         RaftRequest.Type type = envelope.getType();
         // Heartbeats have no data field. They must not wait behind entries.

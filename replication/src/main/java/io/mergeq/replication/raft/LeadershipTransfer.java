@@ -20,14 +20,14 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
 
     private final RaftNode node;
     private final PeerPoller poller;
-    private final Map<String, PeerClient> peers;
+    private final Map<String, PeerStateClient> peers;
     private final ElectionTimeout electionTimeout;
 
     /** A transfer needs a successor for one election timeout after this time, so that a short replay causes no election. */
     private long waitStartedAtMs = Utils.monotonicMs();
 
     LeadershipTransfer(
-            RaftNode node, PeerPoller poller, Map<String, PeerClient> peers, ElectionTimeout electionTimeout) {
+            RaftNode node, PeerPoller poller, Map<String, PeerStateClient> peers, ElectionTimeout electionTimeout) {
         this.node = node;
         this.poller = poller;
         this.peers = peers;

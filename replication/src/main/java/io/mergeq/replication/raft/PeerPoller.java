@@ -121,7 +121,7 @@ final class PeerPoller {
             try {
                 responses.put(call.getKey(), call.getValue().get());
             } catch (ExecutionException e) {
-                failures.put(call.getKey(), PeerClient.describeFailure(e));
+                failures.put(call.getKey(), PeerStateClient.describeFailure(e));
             }
         }
         if (!failures.isEmpty()) {

@@ -42,7 +42,7 @@ final class RaftLog<C> implements ReplicatedLog<C> {
             return CompletableFuture.failedFuture(new ReplicationException(
                     Reason.UNAVAILABLE, "uncommitted entries would exceed " + MAX_PENDING_BYTES + " bytes"));
         }
-        Proposal<C> proposal = new Proposal<>(context, new CompletableFuture<>());
+        PendingEntry<C> proposal = new PendingEntry<>(context, new CompletableFuture<>());
         try {
             node.apply(new Task(ByteBuffer.wrap(data), proposal, expectedTerm));
         } catch (IllegalStateException e) {

@@ -39,7 +39,7 @@ public final class RaftLogFactory {
         IncarnationTable incarnations =
                 new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
         StorageRecovery recovery = new StorageRecovery(options.directory());
-        Map<String, PeerClient> peers = PeerClient.createClients(transport, incarnations);
+        Map<String, PeerStateClient> peers = PeerStateClient.createClients(transport, incarnations);
         CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
         RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);

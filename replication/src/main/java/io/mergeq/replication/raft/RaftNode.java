@@ -42,7 +42,7 @@ final class RaftNode extends NodeImpl {
         NodeManager.getInstance().addAddress(getServerId().getEndpoint());
     }
 
-    /** A leader refuses every pre-vote. SOFAJRaft's would grant one if any follower within its lease has fallen silent. */
+    /** A leader refuses every pre-vote. SOFAJRaft's would grant one if any follower within its lease has stopped responding. */
     @Override
     public Message handlePreVoteRequest(RequestVoteRequest request) {
         return isLeader()

@@ -9,11 +9,11 @@ import java.util.Map;
  * {@link GrpcRpcClient}, which SOFAJRaft constructs through a global factory.
  */
 final class RaftNodeOptions extends NodeOptions {
-    final Map<String, PeerClient> peers;
+    final Map<String, PeerStateClient> peers;
     final GateFilter gateFilter;
     private final ElectionTimeout electionTimeout;
 
-    RaftNodeOptions(Map<String, PeerClient> peers, GateFilter gateFilter, ElectionTimeout electionTimeout) {
+    RaftNodeOptions(Map<String, PeerStateClient> peers, GateFilter gateFilter, ElectionTimeout electionTimeout) {
         this.peers = peers;
         this.gateFilter = gateFilter;
         this.electionTimeout = electionTimeout;

@@ -117,7 +117,7 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
         long byteCount = 0;
         while (iterator.hasNext() && entries.size() < MAX_BATCH_ENTRIES && byteCount < MAX_BATCH_BYTES) {
             @SuppressWarnings("unchecked") // RaftLog<C> submits no other closure.
-            Proposal<C> proposal = (Proposal<C>) iterator.done();
+            PendingEntry<C> proposal = (PendingEntry<C>) iterator.done();
             long index = iterator.getIndex();
             ByteString data = iterator.getData() == null
                     ? ByteString.empty()

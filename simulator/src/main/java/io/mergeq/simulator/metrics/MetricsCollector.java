@@ -2,7 +2,7 @@ package io.mergeq.simulator.metrics;
 
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import java.util.HashMap;

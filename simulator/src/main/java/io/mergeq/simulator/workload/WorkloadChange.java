@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.api.simulation.SimulationSpec;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.ChangeSpec;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static io.mergeq.simulator.TestWorkloads.createWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.Defect;
-import io.mergeq.core.FinalState;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadHeader;
 import java.util.List;

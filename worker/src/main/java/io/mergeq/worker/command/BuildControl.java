@@ -1,6 +1,6 @@
 package io.mergeq.worker.command;
 
-import io.mergeq.protocol.loop.EventLoop;
+import io.mergeq.loop.EventLoop;
 import io.mergeq.worker.BuildExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.mergeq.worker.command;
 
-import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ledger.BuildRequest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;

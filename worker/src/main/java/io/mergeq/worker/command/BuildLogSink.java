@@ -1,7 +1,7 @@
 package io.mergeq.worker.command;
 
-import io.mergeq.core.BuildId;
-import io.mergeq.core.BuildResult;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
 import java.util.concurrent.CompletableFuture;
 
 /** Stores the logs of finished builds outside the worker. */

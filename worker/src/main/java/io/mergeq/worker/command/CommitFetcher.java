@@ -1,6 +1,6 @@
 package io.mergeq.worker.command;
 
-import io.mergeq.core.BuildRequest;
+import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;

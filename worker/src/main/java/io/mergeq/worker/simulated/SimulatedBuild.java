@@ -1,6 +1,6 @@
 package io.mergeq.worker.simulated;
 
-import io.mergeq.core.BuildReport;
+import io.mergeq.core.ledger.BuildReport;
 import java.time.Duration;
 
 /**

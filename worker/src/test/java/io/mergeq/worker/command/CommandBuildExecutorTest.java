@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.BuildConfig;
-import io.mergeq.core.BuildReport;
-import io.mergeq.core.BuildResult;
-import io.mergeq.core.ChangeId;
-import io.mergeq.core.FailureReason;
-import io.mergeq.core.MergeFailure;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.MergeFailure;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.TestRemote;

@@ -1,5 +1,0 @@
-/** A generated git repository with planted defects, and the checks of what a cluster made of it. */
-@NullMarked
-package io.mergeq.cli.faults.git;
-
-import org.jspecify.annotations.NullMarked;

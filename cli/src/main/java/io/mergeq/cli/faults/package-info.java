@@ -1,5 +1,0 @@
-/** Runs real processes under load, injects faults, and verifies the records. */
-@NullMarked
-package io.mergeq.cli.faults;
-
-import org.jspecify.annotations.NullMarked;

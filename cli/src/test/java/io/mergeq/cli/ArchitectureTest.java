@@ -1,0 +1,129 @@
+package io.mergeq.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final String CORE = "io.mergeq.core..";
+    private static final String PLANNER = "io.mergeq.planner..";
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.mergeq.core", "io.mergeq.planner");
+    private static final Class<?>[] GROUND_TRUTH_TYPES = {
+        Payload.class,
+        Submission.class,
+        FinalChange.class,
+        BuildRequest.class,
+        QueueStateMachine.class,
+        QueueSnapshot.class,
+        ChangeHistory.class
+    };
+
+    @Test
+    void plannerUsesNoTypeThatHoldsGroundTruth() {
+        noClasses()
+                .that()
+                .resideInAPackage(PLANNER)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(GROUND_TRUTH_TYPES)
+                .check(CLASSES);
+    }
+
+    @Test
+    void plannerUsesNoProjectPackageOtherThanCore() {
+        noClasses()
+                .that()
+                .resideInAPackage(PLANNER)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.mergeq\\.(?!core\\.|planner\\.).*|java\\.lang\\.reflect\\..*")
+                .check(CLASSES);
+    }
+
+    @Test
+    void plannerInputsExposeNoGroundTruth() {
+        Set<Class<?>> reachableTypes = new HashSet<>();
+        Stream.of(QueueView.class, Transition.class, ChangeOutcome.class)
+                .forEach(input -> collectReachableTypes(CLASSES.get(input), reachableTypes));
+
+        assertThat(reachableTypes)
+                .contains(PendingChange.class, BuildReport.class, QueueEvent.BuildFunded.class)
+                .doesNotContain(GROUND_TRUTH_TYPES);
+    }
+
+    @Test
+    void coreUsesNoIoClockThreadsOrRandomness() {
+        classes()
+                .that()
+                .resideInAPackage(CORE)
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        CORE,
+                        "",
+                        "java.lang",
+                        "java.util",
+                        "java.util.function",
+                        "java.util.stream",
+                        "org.jspecify.annotations")
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAPackage(CORE)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "java\\.(lang|util)\\.(System|Runtime|Process.*|Thread.*|Timer.*|.*Random|UUID|Date|.*Calendar|Scanner)")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .callMethod(StrictMath.class, "random")
+                .orShould()
+                .callMethod(Collections.class, "shuffle", List.class)
+                .check(CLASSES);
+    }
+
+    /** Follows subtypes, and the types of public fields and method results. */
+    private static void collectReachableTypes(JavaClass type, Set<Class<?>> reachableTypes) {
+        if (!CLASSES.contain(type.getName())
+                || !type.getModifiers().contains(JavaModifier.PUBLIC)
+                || !reachableTypes.add(type.reflect())) {
+            return;
+        }
+        Set<JavaClass> successors = new HashSet<>(type.getAllSubclasses());
+        type.getAllMethods().stream()
+                .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
+                .forEach(method -> successors.addAll(method.getReturnType().getAllInvolvedRawTypes()));
+        type.getAllFields().stream()
+                .filter(field -> field.getModifiers().contains(JavaModifier.PUBLIC))
+                .forEach(field -> successors.addAll(field.getType().getAllInvolvedRawTypes()));
+        successors.forEach(successor -> collectReachableTypes(successor, reachableTypes));
+    }
+}

@@ -1,0 +1,153 @@
+package io.mergeq.coordinator.lease;
+
+import io.mergeq.coordinator.BuildRequestLimit;
+import io.mergeq.coordinator.routing.CommandExecutor;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.Build;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.loop.EventLoop;
+import io.mergeq.protocol.session.CoordinatorMessage;
+import io.mergeq.protocol.session.WorkerMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the workers that are connected to this coordinator what the committed state asks of them. It needs no leadership:
+ * a stale message is harmless, because a worker starts a build at most once and only under a lease.
+ */
+public final class BuildDispatcher {
+    private static final long PREEMPTION_DELAY_MS = 30_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(BuildDispatcher.class);
+
+    private record Attachment(SessionId session, StartRetries retries) {}
+
+    private final EventLoop loop;
+    private final QueueStore store;
+    private final CommandExecutor commands;
+    private final Set<BuildId> oversizedBuilds = new HashSet<>();
+    private final Map<SessionId, WorkerStream> streamsBySession = new HashMap<>();
+    private final Map<WorkerStream, Attachment> attachmentsByStream = new HashMap<>();
+
+    public BuildDispatcher(EventLoop loop, QueueStore store, CommandExecutor commands) {
+        this.loop = loop;
+        this.store = store;
+        this.commands = commands;
+    }
+
+    public void attachStream(SessionId session, WorkerStream stream) {
+        if (findAttachment(stream, session) == null) {
+            detachStream(stream);
+            attachmentsByStream.put(stream, new Attachment(session, new StartRetries()));
+        }
+        streamsBySession.put(session, stream);
+    }
+
+    public void detachStream(WorkerStream stream) {
+        Attachment attachment = attachmentsByStream.remove(stream);
+        if (attachment != null) {
+            streamsBySession.remove(attachment.session(), stream);
+        }
+    }
+
+    public void observeEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.BuildFunded funded) {
+            WorkerStream stream = streamsBySession.get(funded.build().session());
+            Build build = getLedger().findChargedBuild(funded.build().id());
+            if (stream != null && build != null && isRunning(build)) {
+                sendStart(stream, build);
+            }
+        } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
+            BuildSpec build = cancel.build();
+            WorkerStream stream = streamsBySession.get(build.session());
+            if (stream != null) {
+                stream.sendMessage(new CoordinatorMessage.CancelBuild(build.session(), build.id()));
+            }
+        }
+    }
+
+    /**
+     * Sends the lease with the session's full build list, then the starts that {@link StartRetries} selects. The local
+     * state must include every entry that was committed before {@code heartbeat} was sent.
+     */
+    public void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
+        WorkerSession session = getLedger().findSession(heartbeat.session());
+        Attachment attachment = findAttachment(stream, heartbeat.session());
+        if (session == null || attachment == null) {
+            return;
+        }
+        List<BuildId> runningBuilds = new ArrayList<>();
+        List<BuildId> cancellingBuilds = new ArrayList<>();
+        for (Build build : getLedger().getSessionBuilds(heartbeat.session())) {
+            (isRunning(build) ? runningBuilds : cancellingBuilds).add(build.getId());
+        }
+        stream.sendMessage(new CoordinatorMessage.GrantLease(
+                heartbeat.session(),
+                heartbeat.sentAtMs(),
+                session.leaseMs(),
+                store.getView().getLastBuildId(),
+                runningBuilds,
+                cancellingBuilds));
+        Set<BuildId> knownBuilds = new HashSet<>(heartbeat.knownBuilds());
+        List<BuildId> absentBuilds =
+                runningBuilds.stream().filter(id -> !knownBuilds.contains(id)).toList();
+        for (BuildId id : attachment.retries().selectBuilds(absentBuilds)) {
+            sendStart(stream, Objects.requireNonNull(getLedger().findChargedBuild(id)));
+        }
+    }
+
+    public SlotLedger getLedger() {
+        return store.getView().getLedger();
+    }
+
+    private @Nullable Attachment findAttachment(WorkerStream stream, SessionId session) {
+        Attachment attachment = attachmentsByStream.get(stream);
+        return attachment != null && attachment.session().equals(session) ? attachment : null;
+    }
+
+    private void sendStart(WorkerStream stream, Build build) {
+        if (oversizedBuilds.contains(build.getId())) {
+            return;
+        }
+        BuildRequestLimit.reduceRequest(store.createBuildRequest(build))
+                .ifPresentOrElse(
+                        request -> stream.sendMessage(new CoordinatorMessage.StartBuild(
+                                build.getSpec().session(), request)),
+                        () -> schedulePreemption(build));
+    }
+
+    /** A path that is funded again omits the dependencies that have landed since, so its request eventually fits. */
+    private void schedulePreemption(Build build) {
+        BuildId id = build.getId();
+        LOGGER.warn(
+                "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
+                id,
+                build.getHead(),
+                BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
+        oversizedBuilds.add(id);
+        loop.scheduleTask(
+                PREEMPTION_DELAY_MS,
+                () -> loop.handleCompletion(
+                        commands.executeCommand(new Command.PreemptBuild(id)),
+                        rejection -> oversizedBuilds.remove(id),
+                        error -> oversizedBuilds.remove(id)));
+    }
+
+    private static boolean isRunning(Build build) {
+        return build.getRecord().state() == BuildState.RUNNING;
+    }
+}

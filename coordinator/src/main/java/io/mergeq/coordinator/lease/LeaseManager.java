@@ -1,0 +1,170 @@
+package io.mergeq.coordinator.lease;
+
+import io.mergeq.coordinator.ControlSettings;
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.coordinator.routing.CommandExecutor;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.SlotLedger;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.loop.EventLoop;
+import io.mergeq.protocol.peer.RenewalResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Grants leases, and suspects and expires silent sessions, for one leader term.
+ *
+ * <p>Silence is counted in ticks, which are at least {@link #TICK_MS} apart. A tick counts only if a quorum has confirmed
+ * the leader since the last counted one, so neither a pause of the leader nor a loss of quorum counts against a worker.
+ * A suspected session also expires by its {@linkplain SuspicionTimers timer}, which may have started in an earlier term.
+ */
+public final class LeaseManager {
+    public static final long TICK_MS = 250;
+
+    /** Twice the workers' heartbeat interval: a worker that is alive renews again within this time. */
+    private static final long MAX_RENEWAL_GAP_MS = 1_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
+
+    private final EventLoop loop;
+    private final QueueClock clock;
+    private final ControlSettings settings;
+    private final SlotLedger ledger;
+    private final Supplier<CompletableFuture<Void>> leadershipCheck;
+    private final ToLongFunction<WorkerSession> suspectedDurationMs;
+    private final CommandExecutor commands;
+    /** The tick of each session's last renewal. A session leaves this map when its expiry is decided. */
+    private final Map<SessionId, Long> renewalTicks = new LinkedHashMap<>();
+
+    /** The queue's time at each open session's last renewal in this term. */
+    private final Map<SessionId, Long> renewalTimesMs = new HashMap<>();
+
+    private final Set<SessionId> expiredSessions = new LinkedHashSet<>();
+    private final Set<SessionId> sessionsWithProposal = new HashSet<>();
+    private final DuplicateNameDetector duplicateNames = new DuplicateNameDetector();
+    private long tickCount;
+    private boolean leadershipConfirmed;
+
+    /** Starts the lease timer of every session in {@code ledger}, which must reflect all earlier terms. */
+    public LeaseManager(
+            EventLoop loop,
+            QueueClock clock,
+            ControlSettings settings,
+            SlotLedger ledger,
+            Supplier<CompletableFuture<Void>> leadershipCheck,
+            ToLongFunction<WorkerSession> suspectedDurationMs,
+            CommandExecutor commands) {
+        this.loop = loop;
+        this.clock = clock;
+        this.settings = settings;
+        this.ledger = ledger;
+        this.leadershipCheck = leadershipCheck;
+        this.suspectedDurationMs = suspectedDurationMs;
+        this.commands = commands;
+        ledger.getSessions().forEach(session -> renewalTicks.put(session.id(), 0L));
+    }
+
+    public void observeEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.SessionOpened opened) {
+            renewalTicks.put(opened.session().id(), tickCount);
+        } else if (event instanceof QueueEvent.SessionClosed closed) {
+            renewalTicks.remove(closed.session().id());
+            renewalTimesMs.remove(closed.session().id());
+            expiredSessions.remove(closed.session().id());
+            duplicateNames.recordClosing(closed.session());
+        }
+    }
+
+    /**
+     * Renews {@code sessions}. The caller must have confirmed leadership after it received their heartbeats. The result waits
+     * until the end of each one's suspicion has committed, on which {@link SuspicionTimers} relies.
+     */
+    public CompletableFuture<RenewalResult> grantLeases(List<SessionId> sessions) {
+        List<CompletableFuture<?>> commits = new ArrayList<>();
+        for (SessionId id : sessions) {
+            if (renewalTicks.replace(id, tickCount) == null) {
+                continue;
+            }
+            renewalTimesMs.put(id, clock.getNowMs());
+            WorkerSession session = getSession(id);
+            if (duplicateNames.recordRenewal(session)) {
+                LOGGER.warn(
+                        "Several running workers have the name {}; give each its own with --name",
+                        session.workerName());
+            }
+            if (session.suspected()) {
+                LOGGER.info("Ending the suspicion of session {}", id);
+                commits.add(commands.executeCommand(new Command.SetSessionSuspected(id, false)));
+            }
+        }
+        return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> new RenewalResult(sessions.stream()
+                        .filter(id -> !renewalTicks.containsKey(id))
+                        .collect(Collectors.toSet())));
+    }
+
+    /** Returns the command that closes session {@code id}. One that never renewed in this term was silent throughout. */
+    public Command createCloseCommand(SessionId id) {
+        Long renewalTimeMs = renewalTimesMs.get(id);
+        return new Command.CloseSession(id, renewalTimeMs == null ? 0 : renewalTimeMs + MAX_RENEWAL_GAP_MS);
+    }
+
+    /** Must be called at intervals of at least {@link #TICK_MS}. */
+    public void handleTick() {
+        if (leadershipConfirmed) {
+            leadershipConfirmed = false;
+            tickCount++;
+            checkSilentSessions();
+        }
+        loop.handleCompletion(leadershipCheck.get(), unused -> leadershipConfirmed = true, error -> {});
+    }
+
+    private void checkSilentSessions() {
+        for (Map.Entry<SessionId, Long> entry : renewalTicks.entrySet()) {
+            SessionId id = entry.getKey();
+            // The renewal may have arrived just before the tick that followed it.
+            long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
+            long leaseAgeMs = Math.max(silenceMs, suspectedDurationMs.applyAsLong(getSession(id)));
+            if (leaseAgeMs >= getSession(id).leaseMs() + settings.leaseMarginMs()) {
+                expiredSessions.add(id);
+            } else if (silenceMs >= settings.suspicionTimeoutMs()
+                    && !getSession(id).suspected()) {
+                proposeCommand(id, new Command.SetSessionSuspected(id, true));
+            }
+        }
+        for (SessionId id : expiredSessions) {
+            renewalTicks.remove(id);
+            proposeCommand(id, createCloseCommand(id));
+        }
+    }
+
+    private WorkerSession getSession(SessionId id) {
+        return Objects.requireNonNull(ledger.findSession(id));
+    }
+
+    /** Proposes one command per session at a time. A later tick repeats one that is skipped or fails. */
+    private void proposeCommand(SessionId id, Command command) {
+        if (sessionsWithProposal.add(id)) {
+            LOGGER.info("Proposing {}", command);
+            loop.handleCompletion(
+                    commands.executeCommand(command),
+                    rejection -> sessionsWithProposal.remove(id),
+                    error -> sessionsWithProposal.remove(id));
+        }
+    }
+}

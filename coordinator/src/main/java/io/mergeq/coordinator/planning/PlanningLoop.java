@@ -1,0 +1,89 @@
+package io.mergeq.coordinator.planning;
+
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.core.Command;
+import io.mergeq.loop.EventLoop;
+import io.mergeq.planner.Planner;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the planner's rounds for one leader term, with the commands of at most one round in flight. */
+public final class PlanningLoop {
+    /** The delay after a round none of whose commands took effect, unless the queue changes sooner. */
+    static final long RETRY_DELAY_MS = 100;
+
+    /** Bounds the preparation of a round, which other commands could otherwise extend without end. */
+    static final long MAX_PREPARATION_MS = 100;
+
+    private final EventLoop loop;
+    private final QueueClock clock;
+    private final Planner planner;
+    private final RoundExecutor executor;
+    private EventLoop.Timer timer = () -> {};
+    private boolean roundInFlight;
+    private boolean preparing;
+    private boolean roundRequested;
+    private boolean stopped;
+
+    /** Commits the commands of a round. */
+    public interface RoundExecutor {
+        /** Returns a future that completes, in either way, once every command has been applied or has failed. */
+        CompletableFuture<Void> executeRound(List<Command> round);
+    }
+
+    PlanningLoop(EventLoop loop, QueueClock clock, Planner planner, RoundExecutor executor) {
+        this.loop = loop;
+        this.clock = clock;
+        this.planner = planner;
+        this.executor = executor;
+    }
+
+    /** Schedules a round after the tasks that are already due, or after the round in flight. */
+    void requestRound() {
+        if (!roundRequested) {
+            roundRequested = true;
+            if (!roundInFlight && !preparing) {
+                scheduleRound(0);
+            }
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        timer.cancel();
+    }
+
+    private void scheduleRound(long delayMs) {
+        timer.cancel();
+        if (!stopped) {
+            timer = loop.scheduleTask(delayMs, () -> prepareRound(loop.getNowMs() + MAX_PREPARATION_MS));
+        }
+    }
+
+    /** Runs each part of the preparation as its own task, so that the round sees the entries that arrive meanwhile. */
+    private void prepareRound(long deadlineMs) {
+        preparing = !planner.prepareRound(clock.getNowMs()) && loop.getNowMs() < deadlineMs;
+        if (preparing) {
+            timer = loop.scheduleTask(0, () -> prepareRound(deadlineMs));
+        } else {
+            runRound();
+        }
+    }
+
+    private void runRound() {
+        roundRequested = false;
+        long nowMs = clock.getNowMs();
+        List<Command> round = planner.planRound(nowMs);
+        roundInFlight = !round.isEmpty();
+        if (roundInFlight) {
+            loop.handleCompletion(executor.executeRound(round), unused -> completeRound(), error -> completeRound());
+        } else if (planner.getNextRoundAtMs() != Long.MAX_VALUE) {
+            scheduleRound(Math.max(1, planner.getNextRoundAtMs() - nowMs));
+        }
+    }
+
+    private void completeRound() {
+        roundInFlight = false;
+        scheduleRound(roundRequested ? 0 : RETRY_DELAY_MS);
+    }
+}

@@ -1,0 +1,70 @@
+package io.mergeq.coordinator.planning;
+
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.protocol.storage.CommandBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state machine that trails the store's. It shares the store's history, of which it sees only the changes that are
+ * final in its own state.
+ */
+final class QueueCopy {
+    private final HistoryReader history;
+    private final ChangeHistory visibleHistory = new VisibleHistory();
+    private QueueStateMachine stateMachine = new QueueStateMachine(visibleHistory, RulesVersion.V1);
+    private boolean restoring;
+
+    QueueCopy(HistoryReader history) {
+        this.history = history;
+    }
+
+    QueueView getView() {
+        return stateMachine.getView();
+    }
+
+    List<ChangeOutcome> getRecentOutcomes(int count) {
+        return history.getRecentOutcomes(count).stream()
+                .filter(this::isFinalInCopy)
+                .toList();
+    }
+
+    void applyEntry(CommandBatch entry, Consumer<Transition> observer) {
+        entry.commands().forEach(command -> observer.accept(stateMachine.applyCommand(entry.timeMs(), command)));
+    }
+
+    void restoreSnapshot(QueueSnapshot snapshot) {
+        // Restoring looks up only changes that are final in the snapshot.
+        restoring = true;
+        stateMachine = QueueStateMachine.restoreSnapshot(snapshot, visibleHistory);
+        restoring = false;
+    }
+
+    private boolean isFinalInCopy(ChangeOutcome outcome) {
+        return outcome.sequence() < getView().getNextSequence()
+                && getView().findUndecidedChange(outcome.spec().id()) == null;
+    }
+
+    private final class VisibleHistory implements ChangeHistory {
+        @Override
+        public @Nullable FinalChange findChange(ChangeId id) {
+            FinalChange change = history.findChange(id);
+            return change != null && (restoring || isFinalInCopy(change.outcome())) ? change : null;
+        }
+
+        @Override
+        public void addChange(FinalChange change) {
+            // The store has already added it.
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.mergeq.coordinator.planning;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.Transition;
+import io.mergeq.planner.Planner;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A planner that is discarded when it throws, and rebuilt from replicated state when it is next needed. Every coordinator
+ * passes its planner the same transitions, so a defect in a planner or in its construction would otherwise stop all of
+ * them, and again at each replay of the log.
+ */
+final class RebuildingPlanner implements Planner {
+    static final long RETRY_DELAY_MS = 1_000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(RebuildingPlanner.class);
+
+    private final Supplier<Planner> factory;
+    private @Nullable Planner delegate;
+    private long nextRoundAtMs = Long.MAX_VALUE;
+
+    RebuildingPlanner(Supplier<Planner> factory) {
+        this.factory = factory;
+        rebuildPlanner();
+    }
+
+    void rebuildPlanner() {
+        try {
+            delegate = factory.get();
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+        }
+    }
+
+    @Override
+    public void observeTransition(Transition transition) {
+        if (PlannerEvents.requiresRebuild(transition)) {
+            delegate = null;
+        }
+        try {
+            if (delegate != null) {
+                delegate.observeTransition(PlannerEvents.removeMainlineEvents(transition));
+            }
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+        }
+    }
+
+    @Override
+    public boolean prepareRound(long nowMs) {
+        try {
+            return delegate == null || delegate.prepareRound(nowMs);
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+            return true;
+        }
+    }
+
+    @Override
+    public List<Command> planRound(long nowMs) {
+        try {
+            Planner planner = getOrCreatePlanner();
+            List<Command> commands = planner.planRound(nowMs);
+            nextRoundAtMs = planner.getNextRoundAtMs();
+            return commands;
+        } catch (RuntimeException e) {
+            discardPlanner(e);
+            nextRoundAtMs = nowMs + RETRY_DELAY_MS;
+            return List.of();
+        }
+    }
+
+    /** Returns the time that the latest round requested. */
+    @Override
+    public long getNextRoundAtMs() {
+        return nextRoundAtMs;
+    }
+
+    @Override
+    public double getLandProbability(PendingChange change) {
+        return getOrCreatePlanner().getLandProbability(change);
+    }
+
+    private Planner getOrCreatePlanner() {
+        if (delegate == null) {
+            delegate = factory.get();
+        }
+        return delegate;
+    }
+
+    private void discardPlanner(RuntimeException cause) {
+        LOGGER.error("The planner failed, and will be rebuilt from replicated state", cause);
+        delegate = null;
+    }
+}

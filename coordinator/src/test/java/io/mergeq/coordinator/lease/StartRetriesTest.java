@@ -1,0 +1,32 @@
+package io.mergeq.coordinator.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.ledger.BuildId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StartRetriesTest {
+    private static final List<BuildId> ABSENT_BUILDS = List.of(new BuildId(1));
+
+    private final StartRetries retries = new StartRetries();
+
+    @Test
+    void sendsEveryAbsentBuildOnANewStream() {
+        assertThat(retries.selectBuilds(ABSENT_BUILDS)).isEqualTo(ABSENT_BUILDS);
+    }
+
+    @Test
+    void repeatsASentStartWithBoundedBackoff() {
+        retries.selectBuilds(List.of());
+        List<Integer> retryHeartbeats = new ArrayList<>();
+        for (int heartbeat = 1; heartbeat <= 24; heartbeat++) {
+            if (!retries.selectBuilds(ABSENT_BUILDS).isEmpty()) {
+                retryHeartbeats.add(heartbeat);
+            }
+        }
+
+        assertThat(retryHeartbeats).containsExactly(2, 4, 8, 16, 24);
+    }
+}

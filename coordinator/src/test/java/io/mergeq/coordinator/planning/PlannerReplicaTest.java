@@ -1,0 +1,124 @@
+package io.mergeq.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.Build;
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.loop.VirtualEventLoop;
+import io.mergeq.planner.Policy;
+import io.mergeq.protocol.storage.CommandBatch;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerReplicaTest {
+    private static final SessionId SESSION = new SessionId("session");
+
+    private final VirtualEventLoop plannerLoop = new VirtualEventLoop();
+    private final QueueStore store = QueueStore.createInMemory();
+    private final PlannerReplica replica = new PlannerReplica(plannerLoop, store, Policy.SINGLE_PATH);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, PlannerReplica.MAX_BACKLOG_BYTES / 4, PlannerReplica.MAX_BACKLOG_BYTES})
+    void copyReachesTheStoresStateFromAnyBacklog(int entryBytes) {
+        applyCommands(
+                entryBytes,
+                new Command.InitializeQueue(2),
+                new Command.OpenSession(SESSION, "worker", 2),
+                createSubmission("a"),
+                createSubmission("b"),
+                createFunding("a"),
+                createFunding("b"),
+                new Command.CancelChange(new ChangeId("b"), "author", false),
+                new Command.FinishBuild(new BuildId(1), SESSION, BuildReport.of(BuildResult.PASSED)),
+                createSubmission("a"),
+                createSubmission("c"));
+        CompletableFuture<List<Object>> summary = replica.readPlanner((queue, planner) -> summarizeQueue(queue));
+        plannerLoop.advanceTime(0);
+
+        assertThat(summary).isCompletedWithValue(summarizeQueue(store.getView()));
+    }
+
+    @Test
+    void plansNoRoundUntilItHasAppliedThePreviousOne() {
+        List<Command> proposed = new ArrayList<>();
+        applyCommands(
+                1,
+                new Command.InitializeQueue(2),
+                new Command.OpenSession(SESSION, "worker", 2),
+                createSubmission("a"));
+        Runnable stopper = replica.startPlanning(new QueueClock(plannerLoop, () -> Instant.EPOCH), round -> {
+            proposed.addAll(round);
+            applyCommands(1, round.toArray(Command[]::new));
+            return CompletableFuture.completedFuture(null);
+        });
+        plannerLoop.advanceTime(1_000);
+        stopper.run();
+        applyCommands(1, createSubmission("b"));
+        plannerLoop.advanceTime(1_000);
+
+        assertThat(proposed).containsExactly(createFunding("a"));
+    }
+
+    @Test
+    void plansARoundAfterItSkipsItsBacklog() {
+        List<Command> proposed = new ArrayList<>();
+        applyCommands(1, new Command.InitializeQueue(1), new Command.OpenSession(SESSION, "worker", 1));
+        var unused = replica.startPlanning(new QueueClock(plannerLoop, () -> Instant.EPOCH), round -> {
+            proposed.addAll(round);
+            return new CompletableFuture<>();
+        });
+        plannerLoop.advanceTime(1_000);
+
+        applyCommands(PlannerReplica.MAX_BACKLOG_BYTES + 1, createSubmission("a"), createSubmission("b"));
+        plannerLoop.advanceTime(1_000);
+
+        assertThat(proposed).containsExactly(createFunding("a"));
+    }
+
+    private void applyCommands(int entryBytes, Command... commands) {
+        for (Command command : commands) {
+            CommandBatch entry = new CommandBatch(0, List.of(command));
+            store.applyEntry(
+                    entry, transition -> assertThat(transition.rejection()).isNull());
+            replica.applyEntry(entry, entryBytes);
+        }
+    }
+
+    private static List<Object> summarizeQueue(QueueView queue) {
+        return List.of(
+                queue.getPendingChanges().stream().map(PendingChange::getId).toList(),
+                queue.getLedger().getChargedBuilds().stream()
+                        .map(Build::getRecord)
+                        .toList(),
+                queue.getFinalCount(FinalState.LANDED),
+                queue.getNextSequence());
+    }
+
+    private static Command createFunding(String id) {
+        return new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of());
+    }
+
+    private static Command createSubmission(String id) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of("target"), 1, null);
+        return new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", id));
+    }
+}

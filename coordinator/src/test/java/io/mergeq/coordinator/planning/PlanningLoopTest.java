@@ -1,0 +1,81 @@
+package io.mergeq.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.coordinator.clock.QueueClock;
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.Transition;
+import io.mergeq.loop.EventLoop;
+import io.mergeq.loop.VirtualEventLoop;
+import io.mergeq.planner.Planner;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PlanningLoopTest {
+    private final VirtualEventLoop loop = new VirtualEventLoop();
+    private final List<String> calls = new ArrayList<>();
+    private long nowMs;
+
+    @Test
+    void runsOtherTasksBetweenThePartsOfARound() {
+        createLoop(3, 0).requestRound();
+        loop.execute(() -> calls.add("request"));
+        loop.advanceTime(1);
+        assertThat(calls).containsExactly("part", "request", "part", "part", "round");
+    }
+
+    @Test
+    void plansWhenThePreparationTimesOut() {
+        createLoop(Integer.MAX_VALUE, PlanningLoop.MAX_PREPARATION_MS / 2).requestRound();
+        loop.advanceTime(1);
+        assertThat(calls).containsExactly("part", "part", "round");
+    }
+
+    private PlanningLoop createLoop(int partCount, long partDurationMs) {
+        EventLoop timedLoop = new EventLoop() {
+            @Override
+            public long getNowMs() {
+                return nowMs;
+            }
+
+            @Override
+            public Timer scheduleTask(long delayMs, Runnable task) {
+                return loop.scheduleTask(delayMs, task);
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                loop.execute(task);
+            }
+        };
+        Planner planner = new Planner() {
+            @Override
+            public void observeTransition(Transition transition) {}
+
+            @Override
+            public boolean prepareRound(long queueTimeMs) {
+                calls.add("part");
+                nowMs += partDurationMs;
+                return Collections.frequency(calls, "part") == partCount;
+            }
+
+            @Override
+            public List<Command> planRound(long queueTimeMs) {
+                calls.add("round");
+                return List.of();
+            }
+
+            @Override
+            public double getLandProbability(PendingChange change) {
+                return 1;
+            }
+        };
+        return new PlanningLoop(
+                timedLoop, new QueueClock(timedLoop, () -> Instant.EPOCH), planner, round -> new CompletableFuture<>());
+    }
+}

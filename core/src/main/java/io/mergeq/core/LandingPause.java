@@ -1,4 +1,0 @@
-package io.mergeq.core;
-
-/** An operator's request that nothing lands. Builds continue. */
-public record LandingPause(String actor, String reason, long pausedAtMs) {}

@@ -1,8 +1,0 @@
-package io.mergeq.core;
-
-/**
- * Says that a build failed before its command ran, because {@code change} did not apply.
- *
- * @param reason {@link FailureReason#MERGE_CONFLICT} or {@link FailureReason#EMPTY_DIFF}
- */
-public record MergeFailure(ChangeId change, FailureReason reason) {}

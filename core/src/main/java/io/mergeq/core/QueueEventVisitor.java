@@ -1,0 +1,34 @@
+package io.mergeq.core;
+
+/** Handles every type of {@link QueueEvent}. A type without a handler does not compile. */
+public interface QueueEventVisitor {
+    void visit(QueueEvent.QueueInitialized event);
+
+    void visit(QueueEvent.ChangeAccepted event);
+
+    void visit(QueueEvent.ChangeResolved event);
+
+    void visit(QueueEvent.BuildFunded event);
+
+    void visit(QueueEvent.BuildCancelRequested event);
+
+    void visit(QueueEvent.BuildFinished event);
+
+    void visit(QueueEvent.SessionOpened event);
+
+    void visit(QueueEvent.SessionSuspicionChanged event);
+
+    void visit(QueueEvent.SessionClosed event);
+
+    void visit(QueueEvent.BudgetChanged event);
+
+    void visit(QueueEvent.LandingPaused event);
+
+    void visit(QueueEvent.LandingResumed event);
+
+    void visit(QueueEvent.WorkerDrainChanged event);
+
+    void visit(QueueEvent.UrgencyChanged event);
+
+    void visit(MainlineEvent event);
+}

@@ -1,0 +1,12 @@
+package io.mergeq.core.ledger;
+
+/** The identifier of a build, assigned in funding order and never reused. */
+public record BuildId(long value) {
+    /** Stands for the build of a change that was found on the mainline without a passed build on record. */
+    public static final BuildId UNKNOWN = new BuildId(0);
+
+    @Override
+    public String toString() {
+        return "b" + value;
+    }
+}

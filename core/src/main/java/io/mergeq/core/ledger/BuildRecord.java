@@ -1,0 +1,50 @@
+package io.mergeq.core.ledger;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable description of a build at one instant.
+ *
+ * @param contradictedTargets the head's targets that are affected by a dependency whose outcome differs from what the
+ *     build assumed, sorted. Here a probe assumes that no dependency it omits lands.
+ */
+public record BuildRecord(
+        BuildSpec spec,
+        @Nullable CancelReason cancelReason,
+        @Nullable BuildCompletion completion,
+        List<String> contradictedTargets) {
+    public BuildRecord {
+        contradictedTargets = List.copyOf(contradictedTargets);
+    }
+
+    public BuildState state() {
+        if (completion != null) {
+            return BuildState.FINISHED;
+        }
+        return cancelReason == null ? BuildState.RUNNING : BuildState.CANCELLING;
+    }
+
+    /** Returns the result, or null while the build holds its slot. */
+    public @Nullable BuildResult result() {
+        return completion == null ? null : completion.report().result();
+    }
+
+    public List<String> failedTargets() {
+        return completion == null ? List.of() : completion.report().failedTargets();
+    }
+
+    /** Returns whether the build failed before its command ran, because a change did not apply. */
+    public boolean isMergeFailure() {
+        return completion != null && completion.report().mergeFailure() != null;
+    }
+
+    public boolean isContradicted() {
+        return !contradictedTargets.isEmpty();
+    }
+
+    public boolean isContradictedOn(String target) {
+        return Collections.binarySearch(contradictedTargets, target) >= 0;
+    }
+}

@@ -1,0 +1,17 @@
+package io.mergeq.core.mainline;
+
+/** Why a change is outside the dependency graph although it is not final. */
+public enum HoldReason {
+    /** A build of the mainline alone fails. */
+    MAINLINE_BROKEN,
+    /** Its builds failed after a direct push, and a build of the mainline alone has not passed yet. */
+    MAINLINE_UNVERIFIED,
+    /** The mainline was rewritten, and a build of it alone has not passed yet. */
+    MAINLINE_REWRITTEN,
+    /** A rewrite of the mainline removed content that it modifies. */
+    REWRITE_CONFLICT,
+    /** Its stack parent is held. */
+    PARENT_HELD,
+    /** A direct push extended the build graph. The change is released at once, and then affects every target. */
+    GRAPH_EXTENDED
+}

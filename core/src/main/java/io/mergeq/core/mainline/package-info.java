@@ -1,0 +1,5 @@
+/** Immutable values that describe the mainline: its updates, its health and landings on it. */
+@NullMarked
+package io.mergeq.core.mainline;
+
+import org.jspecify.annotations.NullMarked;

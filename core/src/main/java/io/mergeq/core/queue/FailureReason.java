@@ -1,0 +1,17 @@
+package io.mergeq.core.queue;
+
+/** Why a change failed. */
+public enum FailureReason {
+    /** A build failed, its assumptions held, and another failure confirmed it. */
+    BUILD_FAILED,
+    /** The stack parent failed or was cancelled. */
+    PARENT_NOT_LANDED,
+    /** Its builds were lost repeatedly, on distinct workers, while other builds completed. */
+    BUILDS_LOST,
+    /** It has a textual conflict with the mainline. */
+    MERGE_CONFLICT,
+    /** Applying it to the mainline modifies no file. */
+    EMPTY_DIFF,
+    /** The remote rejected its commit. */
+    PUSH_REJECTED
+}

@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.mergeq</groupId>
+    <artifactId>mergeq-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>mergeq-fault-tests</artifactId>
+  <description>Fault injection on real processes. It is not part of the release archive</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-cli</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <mergeq.launcher>${project.basedir}/../cli/${build.directoryName}/mergeq/bin/mergeq</mergeq.launcher>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,96 @@
+package io.mergeq.replication.raft;
+
+import com.google.common.collect.Maps;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.mergeq.protocol.raft.RaftRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import io.mergeq.protocol.raft.RaftTransportGrpc;
+import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
+import io.mergeq.replication.NodeTransport;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends Raft requests to one peer, and logs when the peer becomes unreachable or reachable. */
+final class PeerStateClient {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerStateClient.class);
+
+    private final String peerId;
+    private final RaftTransportStub stub;
+    private final IncarnationTable incarnations;
+    private final AtomicBoolean reachable = new AtomicBoolean(true);
+    private @Nullable OrderedCallStream stream;
+
+    private PeerStateClient(String peerId, Channel channel, IncarnationTable incarnations) {
+        this.incarnations = incarnations;
+        this.peerId = peerId;
+        // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
+        stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
+    }
+
+    /** Returns a client for each peer, by peer id. */
+    static Map<String, PeerStateClient> createClients(NodeTransport transport, IncarnationTable incarnations) {
+        return Maps.toMap(
+                transport.getPeerIds(),
+                peerId -> new PeerStateClient(peerId, transport.getPeerChannel(peerId), incarnations));
+    }
+
+    boolean isReachable() {
+        return reachable.get();
+    }
+
+    CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
+        CompletableFuture<RaftResponse> call = new CompletableFuture<>();
+        stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
+                .call(addSender(request), new ResponseObserver(call::complete, call::completeExceptionally));
+        return call.thenApply(this::checkIncarnations).whenComplete((response, error) -> logReachability(error));
+    }
+
+    synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
+        if (stream == null || stream.hasFailed()) {
+            stream = new OrderedCallStream(stub);
+        }
+        return stream.sendRequest(addSender(request), timeoutMs).thenApply(this::checkIncarnations);
+    }
+
+    /** Returns a one-line description that stays the same while the cause does. */
+    static String describeFailure(Throwable error) {
+        return Status.fromThrowable(error).getCode() == Status.Code.DEADLINE_EXCEEDED
+                ? "timeout"
+                : ExceptionUtils.getRootCauseMessage(error);
+    }
+
+    private RaftRequest addSender(RaftRequest request) {
+        return request.toBuilder()
+                .setSenderId(incarnations.getNodeId())
+                .setSenderIncarnation(incarnations.getOwnIncarnation())
+                .build();
+    }
+
+    private RaftResponse checkIncarnations(RaftResponse response) {
+        if (response.getSenderReplaced()) {
+            incarnations.recordRefusal();
+        }
+        if (!response.getIsError()) {
+            if (!incarnations.isLatest(peerId, response.getRecipientIncarnation())) {
+                throw new IllegalStateException("its address belongs to a process that has been replaced");
+            }
+            incarnations.recordActivity(peerId);
+        }
+        return response;
+    }
+
+    private void logReachability(@Nullable Throwable error) {
+        if (error == null && reachable.compareAndSet(false, true)) {
+            LOG.info("Peer {} is reachable", peerId);
+        } else if (error != null && reachable.compareAndSet(true, false)) {
+            LOG.warn("Peer {} is unreachable: {}", peerId, describeFailure(error));
+        }
+    }
+}

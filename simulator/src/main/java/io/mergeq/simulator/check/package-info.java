@@ -1,5 +1,0 @@
-/** Checks an event log against the promises. It shares no decision logic with the state machine. */
-@NullMarked
-package io.mergeq.simulator.check;
-
-import org.jspecify.annotations.NullMarked;

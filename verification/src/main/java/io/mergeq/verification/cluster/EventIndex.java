@@ -1,0 +1,186 @@
+package io.mergeq.verification.cluster;
+
+import com.google.common.primitives.Longs;
+import io.mergeq.api.ChangeState;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.ledger.SessionId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinators' event log, indexed by change and by build. A cursor is the number of an event, counted from 1. */
+public final class EventIndex {
+    /** The cursor of an event that the log does not contain. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** The events of one change. */
+    public static final class ChangeEvents {
+        long acceptedCursor = NEVER;
+        long finalCursor = NEVER;
+        ChangeState state = ChangeState.PENDING;
+
+        @Nullable
+        LogEntry verdict;
+
+        public ChangeState getStateAt(long timeMs) {
+            return verdict != null && getTimeMs(verdict) <= timeMs ? state : ChangeState.PENDING;
+        }
+    }
+
+    /** The events of one build. */
+    public static final class BuildEvents {
+        public final LogEvent.BuildFunded funding;
+        final long fundedCursor;
+        final long fundedAtMs;
+        /** The budget when the build was funded. */
+        final int budget;
+
+        public long cancelCursor = NEVER;
+        public @Nullable String cancelReason;
+        public long cancelledAtMs;
+        public long releasedCursor = NEVER;
+        public long releasedAtMs;
+        public @Nullable String result;
+
+        private BuildEvents(LogEvent.BuildFunded funding, long fundedCursor, long fundedAtMs, int budget) {
+            this.funding = funding;
+            this.fundedCursor = fundedCursor;
+            this.fundedAtMs = fundedAtMs;
+            this.budget = budget;
+        }
+    }
+
+    /** The restore of a backup whose newest build has the number {@code lastBuildNumber}. */
+    record Restore(long cursor, long timeMs, long lastBuildNumber) {}
+
+    private final Map<String, ChangeEvents> changes = new LinkedHashMap<>();
+    private final Map<String, BuildEvents> builds = new LinkedHashMap<>();
+    private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
+    private final NavigableMap<Long, Restore> restoresByTimeMs = new TreeMap<>();
+    private final Map<String, Long> closingTimesMsBySession = new HashMap<>();
+    private long lastBuildNumber;
+    private long lastCursor;
+    private int budget;
+
+    EventIndex() {}
+
+    static long getTimeMs(LogEntry entry) {
+        return Math.round(entry.timeS() * 1000);
+    }
+
+    void addEntry(LogEntry entry) {
+        lastCursor++;
+        LogEvent event = entry.event();
+        if (event instanceof LogEvent.QueueInitialized initialized) {
+            budget = initialized.budget();
+        } else if (event instanceof LogEvent.BudgetChanged changed) {
+            budget = changed.budget();
+        } else if (event instanceof LogEvent.SessionOpened opened
+                && SessionId.PREVIOUS_EPOCH.value().equals(opened.session())) {
+            restoresByTimeMs.put(getTimeMs(entry), new Restore(lastCursor, getTimeMs(entry), lastBuildNumber));
+        } else if (event instanceof LogEvent.SessionClosed closed) {
+            closingTimesMsBySession.put(closed.session(), getTimeMs(entry));
+        } else if (event instanceof LogEvent.ChangeAccepted accepted) {
+            changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
+            getCursors(ChangeState.PENDING).add(lastCursor);
+        } else if (event instanceof LogEvent.ChangeLanded landed) {
+            resolveChange(landed.change(), ChangeState.LANDED, entry);
+        } else if (event instanceof LogEvent.ChangeFailed failed) {
+            resolveChange(failed.change(), ChangeState.FAILED, entry);
+        } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
+            resolveChange(cancelled.change(), ChangeState.CANCELLED, entry);
+        } else if (event instanceof LogEvent.BuildFunded funded) {
+            lastBuildNumber = parseBuildNumber(funded.build());
+            builds.put(funded.build(), new BuildEvents(funded, lastCursor, getTimeMs(entry), budget));
+        } else if (event instanceof LogEvent.BuildCancelRequested request) {
+            findBuild(request.build()).ifPresent(build -> {
+                build.cancelCursor = lastCursor;
+                build.cancelledAtMs = getTimeMs(entry);
+                build.cancelReason = request.reason();
+            });
+        } else if (event instanceof LogEvent.BuildFinished finished) {
+            findBuild(finished.build()).ifPresent(build -> {
+                build.releasedCursor = lastCursor;
+                build.releasedAtMs = getTimeMs(entry);
+                build.result = finished.result();
+            });
+        }
+    }
+
+    /** Returns the events of a change; every cursor is {@link #NEVER} if {@code id} was not accepted. */
+    public ChangeEvents getChange(@Nullable String id) {
+        return Objects.requireNonNullElseGet(changes.get(id), ChangeEvents::new);
+    }
+
+    public Optional<BuildEvents> findBuild(String id) {
+        return Optional.ofNullable(builds.get(id));
+    }
+
+    public Collection<BuildEvents> getBuilds() {
+        return builds.values();
+    }
+
+    /** Returns the restore that ended the epoch of {@code run}, if that epoch can have funded it after the backup. */
+    Optional<Restore> findDiscardingRestore(BuildRun run) {
+        long number = parseBuildNumber(run.build());
+        long closedAtMs = closingTimesMsBySession.getOrDefault(run.session(), Long.MAX_VALUE);
+        // The build numbers of the next epoch start at the time of the restore.
+        return Optional.ofNullable(restoresByTimeMs.higherEntry(run.startMs()))
+                .map(Map.Entry::getValue)
+                .filter(restore -> number > restore.lastBuildNumber()
+                        && number < restore.timeMs()
+                        && closedAtMs >= restore.timeMs());
+    }
+
+    /** Returns whether a slot was released because {@code run} had stopped, and not by the end of a session or a restore. */
+    boolean isReleasedByReport(BuildEvents build, BuildRun run) {
+        return run.result() != null
+                && build.result != null
+                && !build.result.equals("lost")
+                && !restoresByTimeMs.containsKey(build.releasedAtMs);
+    }
+
+    List<LogEntry> listLandings() {
+        return changes.values().stream()
+                .filter(change -> change.state == ChangeState.LANDED)
+                .map(change -> Objects.requireNonNull(change.verdict))
+                .toList();
+    }
+
+    long getLastCursor() {
+        return lastCursor;
+    }
+
+    /** Counts the changes that have entered {@code state} up to and including the event at {@code cursor}. */
+    long countTransitions(ChangeState state, long cursor) {
+        return Math.abs(Collections.binarySearch(getCursors(state), cursor) + 1);
+    }
+
+    private void resolveChange(String id, ChangeState state, LogEntry entry) {
+        ChangeEvents change = getChange(id);
+        change.finalCursor = lastCursor;
+        change.state = state;
+        change.verdict = entry;
+        getCursors(state).add(lastCursor);
+    }
+
+    private List<Long> getCursors(ChangeState state) {
+        return cursorsByNewState.computeIfAbsent(state, unused -> new ArrayList<>());
+    }
+
+    /** Returns the number in a build id, or 0 if {@code id} is malformed. */
+    private static long parseBuildNumber(String id) {
+        return id.startsWith("b") ? Objects.requireNonNullElse(Longs.tryParse(id.substring(1)), 0L) : 0;
+    }
+}

@@ -1,0 +1,51 @@
+package io.mergeq.verification.cluster;
+
+import static io.mergeq.verification.cluster.CheckException.requireTrue;
+
+import io.mergeq.verification.cluster.WorkerRuns.FundedRun;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** P6 as the workers recorded it. */
+record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
+    private record PathKey(String kind, List<String> tree) {}
+
+    String checkStarts() {
+        Set<String> startedBuilds = new HashSet<>();
+        Set<BuildRun> discardedRuns = runs.findDiscardedRuns().keySet();
+        for (BuildRun run : records.activity().runs()) {
+            requireTrue(startedBuilds.add(run.build()), "build %s started twice", run.build());
+            requireTrue(
+                    discardedRuns.contains(run)
+                            || records.log()
+                                    .findBuild(run.build())
+                                    .filter(build -> run.session().equals(build.funding.session()))
+                                    .isPresent(),
+                    "build %s started in session %s, for which the log does not fund it",
+                    run.build(),
+                    run.session());
+        }
+        Map<PathKey, List<FundedRun>> runningByPath = new HashMap<>();
+        for (FundedRun started : runs.getFundedRuns()) {
+            List<FundedRun> running = runningByPath.computeIfAbsent(
+                    new PathKey(started.run().kind(), started.run().tree()), unused -> new ArrayList<>());
+            running.removeIf(
+                    other -> !runs.isRunningAt(other.run(), started.run().startMs()));
+            for (FundedRun other : running) {
+                requireTrue(
+                        Math.min(other.events().cancelCursor, started.events().cancelCursor)
+                                < Math.max(other.events().fundedCursor, started.events().fundedCursor),
+                        "builds %s and %s run the same tree at once, and neither replaces the other",
+                        other.run().build(),
+                        started.run().build());
+            }
+            running.add(started);
+        }
+        runs.requireAllWorkers();
+        return "each of " + startedBuilds.size() + " builds started once, where it was funded, and duplicated no other";
+    }
+}

@@ -1,0 +1,63 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.verification.log.ViolationException.requireTrue;
+
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Checks that each failed change has evidence against it, and no matching pass. */
+final class FailureCheck implements PromiseCheck {
+    /** The failures that git reports at submission, or once the dependencies are final. */
+    private static final Set<String> GIT_REASONS = Set.of("merge_conflict", "empty_diff", "push_rejected");
+
+    @Override
+    public Promise getPromise() {
+        return new Promise("failures", "A change fails only on its own matching build or with its stack parent");
+    }
+
+    @Override
+    public void onChangeFailed(LoggedChange change, String reason) {
+        if (change.parent != null && change.parent.isFinalWithoutLanding()) {
+            return;
+        }
+        if (GIT_REASONS.contains(reason)) {
+            requireTrue(
+                    change.fundedBuildCount == 0 || change.pendingDependencies.isEmpty(),
+                    "change %s fails with %s before its dependencies are final",
+                    change,
+                    reason);
+            return;
+        }
+        if (reason.equals("builds_lost")) {
+            requireTrue(
+                    getBuilds(change, BuildResult.LOST)
+                                    .filter(LoggedBuild::matchesOutcomes)
+                                    .count()
+                            > 1,
+                    "change %s fails without repeatedly lost builds",
+                    change);
+        } else {
+            requireTrue(
+                    getBuilds(change, BuildResult.FAILED).anyMatch(FailureCheck::isMatchingFailure),
+                    "change %s fails without a failed build whose assumptions hold",
+                    change);
+        }
+        requireTrue(
+                getBuilds(change, BuildResult.PASSED)
+                        .noneMatch(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes()),
+                "change %s fails despite a passed build whose assumptions hold",
+                change);
+    }
+
+    private static boolean isMatchingFailure(LoggedBuild build) {
+        return build.matchesOutcomes()
+                || build.failedTargets.stream()
+                        .anyMatch(target -> build.head.targets.contains(target) && build.matchesOutcomesOn(target));
+    }
+
+    private static Stream<LoggedBuild> getBuilds(LoggedChange change, BuildResult result) {
+        return change.finishedBuilds.stream().filter(build -> build.result == result);
+    }
+}

@@ -1,0 +1,64 @@
+package io.mergeq.verification.log;
+
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.simulator.workload.Workload;
+import io.mergeq.simulator.workload.WorkloadChange;
+import io.mergeq.worker.simulated.BuildModel;
+import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The workload of a log, indexed by change id. */
+final class GroundTruth {
+    /** The build model receives parsed ground truth, so the payloads of its request are empty. */
+    private static final Payload EMPTY_PAYLOAD = new Payload(SimulationSpec.PAYLOAD_TYPE, "", List.of());
+
+    private final Workload workload;
+    private final Map<String, WorkloadChange> changes = new HashMap<>();
+    private final Map<String, SimulationSpec> simulations = new HashMap<>();
+
+    GroundTruth(Workload workload) {
+        this.workload = workload;
+        workload.changes().forEach(change -> changes.put(change.id(), change));
+    }
+
+    List<WorkloadChange> getChanges() {
+        return workload.changes();
+    }
+
+    WorkloadChange getChange(String id) {
+        return Objects.requireNonNull(changes.get(id));
+    }
+
+    /** Runs the build model on the tree that the log gives for {@code build}, which is being funded. */
+    SimulatedBuild computeBuild(LoggedBuild build, LogState state) {
+        List<BuildRequest.TreeChange> tree = Stream.concat(build.included.stream(), Stream.of(build.head))
+                .map(change -> new BuildRequest.TreeChange(new ChangeId(change.id), EMPTY_PAYLOAD))
+                .toList();
+        Set<ChangeId> landedReferences = tree.stream()
+                .flatMap(change -> getSimulation(change).listReferences().stream())
+                .filter(id -> state.isLanded(id.value()))
+                .collect(Collectors.toSet());
+        BuildRequest request = new BuildRequest(
+                new BuildId(0),
+                build.kind,
+                build.head.fundedBuildCount,
+                getChange(build.head.id).targets(),
+                tree,
+                landedReferences);
+        return BuildModel.computeBuild(request, this::getSimulation);
+    }
+
+    private SimulationSpec getSimulation(BuildRequest.TreeChange change) {
+        return simulations.computeIfAbsent(change.id().value(), id -> workload.getSimulation(getChange(id)));
+    }
+}

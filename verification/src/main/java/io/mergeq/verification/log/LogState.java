@@ -1,0 +1,120 @@
+package io.mergeq.verification.log;
+
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The queue as the events so far describe it. Dependencies are derived from targets, not taken from the log. */
+final class LogState {
+    final Map<String, LoggedChange> changes = new HashMap<>();
+    final Set<LoggedChange> pendingChanges = new LinkedHashSet<>();
+    final Map<String, LoggedBuild> chargedBuilds = new LinkedHashMap<>();
+
+    /** A held change counts as cancelled, and its release adds a new change with the same id. */
+    final Set<String> heldChangeIds = new LinkedHashSet<>();
+
+    double nowS;
+
+    private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
+
+    /** The head of every check of the mainline. */
+    private final LoggedChange mainline = new LoggedChange(ChangeId.MAINLINE.value(), List.of(), null);
+
+    boolean isKnownChange(String id) {
+        return changes.containsKey(id) || id.equals(mainline.id);
+    }
+
+    /** Returns a change that is known to be accepted. */
+    LoggedChange getChange(String id) {
+        return id.equals(mainline.id) ? mainline : Objects.requireNonNull(changes.get(id));
+    }
+
+    /** Returns a build that is known to hold a slot. */
+    LoggedBuild getChargedBuild(String id) {
+        return Objects.requireNonNull(chargedBuilds.get(id));
+    }
+
+    boolean isLanded(String changeId) {
+        LoggedChange change = changes.get(changeId);
+        return change != null && change.isLanded();
+    }
+
+    void addChange(LoggedChange change) {
+        change.pendingDependencies.addAll(
+                change.targets.contains(ChangeSpec.ALL_TARGETS)
+                        ? pendingChanges
+                        : getPendingChanges(ChangeSpec.ALL_TARGETS));
+        for (String target : change.targets) {
+            change.pendingDependencies.addAll(getPendingChanges(target));
+            getPendingChanges(target).add(change);
+        }
+        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.add(change));
+        changes.put(change.id, change);
+        pendingChanges.add(change);
+    }
+
+    void resolveChange(LoggedChange change, FinalState finalState) {
+        change.finalState = finalState;
+        pendingChanges.remove(change);
+        change.targets.forEach(target -> getPendingChanges(target).remove(change));
+        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.remove(change));
+        change.pendingDependents.forEach(dependent -> dependent.pendingDependencies.remove(change));
+        change.pendingDependencies.clear();
+        change.pendingDependents.clear();
+        change.finishedBuilds.clear();
+    }
+
+    void releaseChange(String id, List<String> targets) {
+        LoggedChange parent = getChange(id).parent;
+        heldChangeIds.remove(id);
+        addChange(new LoggedChange(id, targets, parent == null ? null : getChange(parent.id)));
+    }
+
+    /** Discards the finished builds of {@code change}, and the results of those that hold a slot. */
+    void invalidateBuilds(LoggedChange change) {
+        change.finishedBuilds.clear();
+        change.invalidatedBuildCount = change.fundedBuildCount;
+    }
+
+    void invalidateAffectedBuilds(List<String> targets) {
+        pendingChanges.stream()
+                .filter(change -> targets.stream().anyMatch(change::affectsTarget))
+                .forEach(this::invalidateBuilds);
+    }
+
+    void addBuild(LoggedBuild build) {
+        chargedBuilds.put(build.id, build);
+        build.head.runningBuilds.add(build);
+        build.head.fundedBuildCount++;
+    }
+
+    void requestCancel(LoggedBuild build) {
+        if (build.head.runningBuilds.remove(build)) {
+            build.cancelRequestedAtS = nowS;
+        }
+    }
+
+    void finishBuild(LoggedBuild build, BuildResult result, List<String> failedTargets) {
+        build.result = result;
+        build.failedTargets = failedTargets;
+        chargedBuilds.remove(build.id);
+        build.head.runningBuilds.remove(build);
+        if (build.head.isPending()
+                && result != BuildResult.CANCELLED
+                && build.ordinal >= build.head.invalidatedBuildCount) {
+            build.head.finishedBuilds.add(build);
+        }
+    }
+
+    private Set<LoggedChange> getPendingChanges(String target) {
+        return pendingByTarget.computeIfAbsent(target, unused -> new LinkedHashSet<>());
+    }
+}

@@ -1,0 +1,60 @@
+package io.mergeq.verification.log;
+
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A change as the log has described it so far. */
+final class LoggedChange {
+    final String id;
+    final Set<String> targets;
+    final @Nullable LoggedChange parent;
+    final Set<LoggedChange> pendingDependencies = new LinkedHashSet<>();
+    final Set<LoggedChange> pendingDependents = new LinkedHashSet<>();
+
+    /** The builds of this head that hold a slot and have no cancel request. */
+    final Set<LoggedBuild> runningBuilds = new LinkedHashSet<>();
+
+    /** The finished builds of this head, while it is pending. */
+    final List<LoggedBuild> finishedBuilds = new ArrayList<>();
+
+    int fundedBuildCount;
+    int invalidatedBuildCount;
+
+    @Nullable
+    FinalState finalState;
+
+    LoggedChange(String id, Collection<String> targets, @Nullable LoggedChange parent) {
+        this.id = id;
+        this.targets = new LinkedHashSet<>(targets);
+        this.parent = parent;
+    }
+
+    boolean isPending() {
+        return finalState == null;
+    }
+
+    boolean isLanded() {
+        return finalState == FinalState.LANDED;
+    }
+
+    boolean isFinalWithoutLanding() {
+        return !isPending() && !isLanded();
+    }
+
+    boolean affectsTarget(String target) {
+        return targets.contains(target)
+                || targets.contains(ChangeSpec.ALL_TARGETS)
+                || target.equals(ChangeSpec.ALL_TARGETS);
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

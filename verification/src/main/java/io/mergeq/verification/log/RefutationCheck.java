@@ -1,0 +1,76 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.verification.log.ViolationException.requireTrue;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.queue.FinalState;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * P5. The log does not delimit transitions, so a transition is taken to have ended at the next acceptance, funding or
+ * change of time beyond the tolerance.
+ */
+final class RefutationCheck implements PromiseCheck {
+    private final LogState state;
+    private final double toleranceS;
+    private final Set<LoggedBuild> refutedBuilds = new LinkedHashSet<>();
+    private double firstRefutedAtS;
+
+    RefutationCheck(LogState state, double toleranceS) {
+        this.state = state;
+        this.toleranceS = toleranceS;
+    }
+
+    @Override
+    public Promise getPromise() {
+        return new Promise("P5", "Refuted builds are cancelled in the transition that refutes them");
+    }
+
+    @Override
+    public void onEvent(LogEvent event) {
+        if (event instanceof LogEvent.BuildFunded
+                || event instanceof LogEvent.ChangeAccepted
+                || state.nowS > firstRefutedAtS + toleranceS) {
+            requireAllCancelled();
+        }
+    }
+
+    @Override
+    public void onBuildFunded(LoggedBuild build) {
+        requireTrue(build.head.isPending(), "build %s is funded for the final change %s", build, build.head);
+    }
+
+    @Override
+    public void onChangeResolved(LoggedChange change, FinalState finalState) {
+        if (refutedBuilds.isEmpty()) {
+            firstRefutedAtS = state.nowS;
+        }
+        refutedBuilds.addAll(change.runningBuilds);
+        for (LoggedChange dependent : change.pendingDependents) {
+            for (LoggedBuild build : dependent.runningBuilds) {
+                boolean isRefuted = finalState == FinalState.LANDED
+                        ? build.kind != BuildKind.PROBE && build.excluded.contains(change)
+                        : build.included.contains(change);
+                if (isRefuted) {
+                    refutedBuilds.add(build);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onCancelRequested(LoggedBuild build) {
+        refutedBuilds.remove(build);
+    }
+
+    @Override
+    public void onLogEnd() {
+        requireAllCancelled();
+    }
+
+    private void requireAllCancelled() {
+        requireTrue(refutedBuilds.isEmpty(), "the refuted builds %s were not cancelled", refutedBuilds);
+    }
+}

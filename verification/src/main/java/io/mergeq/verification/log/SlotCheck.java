@@ -1,0 +1,69 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.verification.log.ViolationException.requireTrue;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.ledger.BuildResult;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** P6. It also ensures that every build id that the other checks resolve holds a slot. */
+final class SlotCheck implements PromiseCheck {
+    private final LogState state;
+    private final Set<String> usedBuildIds = new HashSet<>();
+
+    SlotCheck(LogState state) {
+        this.state = state;
+    }
+
+    @Override
+    public Promise getPromise() {
+        return new Promise("P6", "Every slot is released exactly once, and no build is a duplicate");
+    }
+
+    @Override
+    public void onEvent(LogEvent event) {
+        if (event instanceof LogEvent.BuildFunded funded) {
+            requireTrue(usedBuildIds.add(funded.build()), "build id %s is reused", funded.build());
+        } else if (event instanceof LogEvent.BuildCancelRequested request) {
+            requireCharged(request.build());
+        } else if (event instanceof LogEvent.BuildFinished finished) {
+            requireCharged(finished.build());
+        }
+    }
+
+    @Override
+    public void onBuildFunded(LoggedBuild build) {
+        for (LoggedBuild other : build.head.runningBuilds) {
+            requireTrue(
+                    other.kind != build.kind || !haveSamePath(build, other), "build %s duplicates %s", build, other);
+        }
+    }
+
+    @Override
+    public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
+        requireTrue(
+                result != BuildResult.CANCELLED || build.cancelRequestedAtS != null,
+                "build %s is cancelled without a request",
+                build);
+    }
+
+    @Override
+    public void onLogEnd() {
+        requireTrue(
+                state.chargedBuilds.isEmpty(),
+                "%d slots were never released, including those of %s",
+                state.chargedBuilds.size(),
+                state.chargedBuilds.keySet().stream().limit(3).toList());
+    }
+
+    private void requireCharged(String buildId) {
+        requireTrue(state.chargedBuilds.containsKey(buildId), "build %s holds no slot", buildId);
+    }
+
+    private static boolean haveSamePath(LoggedBuild first, LoggedBuild second) {
+        return first.head.pendingDependencies.stream()
+                .allMatch(change -> first.included.contains(change) == second.included.contains(change));
+    }
+}

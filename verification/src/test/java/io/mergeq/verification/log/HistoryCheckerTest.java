@@ -1,0 +1,128 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.simulator.TestWorkloads.createChange;
+import static io.mergeq.simulator.TestWorkloads.createWorkload;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.simulator.workload.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryCheckerTest {
+    private static final Workload WORKLOAD =
+            createWorkload(createChange("a", 0), createChange("b", 10, Defect.of("t")));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            P1 | accepted twice | accept a; accept a
+            P1 | never accepted | speculative 1 a
+            P1 | never accepted | accept a; speculative 1 a +x
+            P1 | not final | accept a
+            P1 | already final | accept a; speculative 1 a; passed 1; land a 1; land a 1
+            P1 | already final | accept a; cancel_change a; fail a
+            P2 | not a passed build | accept a; speculative 1 a; land a 1
+            P2 | not a passed build | accept a; speculative 1 a; failed 1; land a 1
+            P2 | not a passed build | accept a; accept b; speculative 1 b +a; passed 1; land a 1
+            P2 | lands from probe | accept a; probe 1 a; passed 1; land a 1
+            P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; land b 1
+            P2 | do not hold | accept a; accept b; speculative 1 b -a; passed 1; land b 1
+            P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; cancel_change a; land b 1
+            P2 | do not hold | accept a; accept b; speculative 1 a; speculative 2 b -a; passed 2; passed 1; land a 1; land b 2
+            P2 | without its parent | accept a; cancel_change a; stack b a; speculative 1 b; passed 1; land b 1
+            P2 | differ from | accept a; accept b; speculative 1 b
+            P2 | differ from | accept a *; accept b; speculative 1 b
+            P2 | differ from | accept a; accept b *; speculative 1 b
+            P2 | differ from | accept a u; accept b; speculative 1 b +a
+            P2 | both outcomes | accept a; accept b; speculative 1 b +a -a
+            P2 | pending ancestors | accept a; accept b; probe 1 b +a
+            P2 | mainline_index | accept a; speculative 1 a; passed 1; land a 1 0; accept b; speculative 2 b; passed 2; land b 2 0
+            P3 | budget of 2 | accept a; speculative 1 a; hedge 2 a; probe 3 a
+            P3 | budget of 1 | budget 1; accept a; speculative 1 a; cancel 1; speculative 2 a
+            P5 | not cancelled | accept a; accept b; speculative 1 b +a; cancel_change a; speculative 2 b
+            P5 | not cancelled | accept a; accept b; speculative 1 a; speculative 2 b -a; passed 1; land a 1; at 1; cancel 2
+            P5 | not cancelled | accept a; speculative 1 a; cancel_change a; passed 1
+            P5 | final change | accept a; cancel_change a; speculative 1 a
+            P6 | duplicates 1 | accept a; speculative 1 a; speculative 2 a
+            P6 | duplicates 1 | accept a; accept b; speculative 1 b -a; cancel_change a; speculative 2 b
+            P6 | is reused | accept a; speculative 1 a; lost 1; speculative 1 a
+            P6 | holds no slot | accept a; speculative 1 a; lost 1; passed 1
+            P6 | holds no slot | cancel 1
+            P6 | without a request | accept a; speculative 1 a; cancelled 1
+            P6 | never released | accept a; speculative 1 a; cancel_change a; cancel 1
+            failures | without a failed build | accept a; fail a
+            failures | without a failed build | accept a; accept b; speculative 1 b +a; failed 1 t; cancel_change a; fail b
+            failures | without a failed build | accept a; accept b; probe 1 b; failed 1 t; fail b
+            failures | without a failed build | accept a u; accept b t u; speculative 1 b +a; failed 1; fail b
+            failures | despite a passed build | accept a; speculative 1 a; hedge 2 a; failed 1; passed 2; fail a
+            failures | repeatedly lost | accept a; speculative 1 a; lost 1; fail a builds_lost
+            log | time_s decreases | at 5; accept a; at 4; cancel_change a
+            log | unknown result | accept a; speculative 1 a; skipped 1
+            """)
+    void rejectsInvalidLog(String promiseId, String message, String script) {
+        assertViolation(HistoryChecker.forCluster(0), promiseId, message, script);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            workload | not the next change | at 10; accept b
+            workload | submit_s | accept a; accept b
+            workload | submit_s | at 5; accept a
+            workload | never accepted | accept a; speculative 1 a; at 100; passed 1; land a 1
+            workload | is cancelled before | accept a; cancel_change a
+            P3 | differs from | budget 3
+            builds | expected PASSED | accept a; speculative 1 a; at 100; failed 1 t
+            builds | expected FAILED [t] | accept a; at 10; accept b; probe 1 b; at 110; passed 1
+            builds | expected FAILED [t] | accept a; at 10; accept b; probe 1 b; at 110; failed 1 u
+            builds | stops at 100 | accept a; speculative 1 a; at 99; passed 1
+            builds | stops at 30 | accept a; speculative 1 a; cancel 1; cancelled 1
+            builds | stops at 30 | accept a; speculative 1 a; cancel 1; at 31; cancelled 1
+            builds | has a result | accept a; speculative 1 a; at 90; cancel 1; at 100; passed 1
+            builds | is lost | accept a; speculative 1 a; lost 1
+            """)
+    void rejectsLogThatContradictsItsWorkload(String promiseId, String message, String script) {
+        assertViolation(HistoryChecker.forSimulation(WORKLOAD), promiseId, message, script);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "accept a; speculative 1 a; cancel 1; speculative 2 a; cancelled 1; passed 2; land a 2",
+                "accept a; speculative 1 a; hedge 2 a; budget 1; passed 2; land a 2; cancel 1; cancelled 1",
+                "accept a u; accept b t u; speculative 1 b +a; failed 1 t; fail b; cancel_change a",
+                "accept a; accept b; speculative 1 a; probe 2 b; passed 1; land a 1; at 9; passed 2; cancel_change b",
+                "accept a; cancel_change a; stack b a; fail b"
+            })
+    void acceptsValidLog(String script) {
+        CheckReport report = HistoryChecker.forCluster(0).checkLog(LogScript.parseLog(script));
+
+        assertThat(report.violation()).isNull();
+        assertThat(report.promises())
+                .extracting(Promise::id)
+                .contains("P1", "P2", "P3", "P5", "P6")
+                .doesNotContain("builds");
+    }
+
+    @Test
+    void toleratesDelaysAndLostBuildsOnlyInReplays() {
+        String script =
+                "at 20; accept a; accept b; speculative 1 a; lost 1; speculative 2 a; at 118; passed 2; land a 2;"
+                        + "speculative 3 b; at 300; failed 3 t; fail b";
+
+        assertThat(HistoryChecker.forReplay(WORKLOAD, 5)
+                        .checkLog(LogScript.parseLog(script))
+                        .violation())
+                .isNull();
+        assertViolation(HistoryChecker.forReplay(WORKLOAD, 1), "builds", "at event 7 (time_s 118.000)", script);
+        assertViolation(HistoryChecker.forSimulation(WORKLOAD), "workload", "submit_s", script);
+    }
+
+    private static void assertViolation(HistoryChecker checker, String promiseId, String message, String script) {
+        assertThat(checker.checkLog(LogScript.parseLog(script)).violation())
+                .asString()
+                .startsWith(promiseId + " is violated")
+                .contains(message);
+    }
+}

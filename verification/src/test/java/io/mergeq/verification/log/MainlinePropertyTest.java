@@ -1,0 +1,85 @@
+package io.mergeq.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.core.Build;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs random commands on a queue with a repository, against the history checker and a replica restored at each step. */
+class MainlinePropertyTest {
+    private static final SessionId SESSION = new SessionId("session");
+
+    private final InMemoryChangeHistory replicaHistory = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final QueueView queue = machine.getView();
+    private final HistoryChecker checker = HistoryChecker.forCluster(0);
+    private final Map<BuildId, BuildRequest> requestsAtFunding = new HashMap<>();
+    private QueueStateMachine replica = new QueueStateMachine(replicaHistory);
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 200);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsPromisesAndFinishesEveryChange(long seed) {
+        RandomMainlineCommands commands = new RandomMainlineCommands(new SplittableRandom(seed), queue);
+        applyCommand(new Command.InitializeQueue(6));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 6));
+        applyCommand(commands.createFixingPush());
+        for (int index = 0; index < 600; index++) {
+            applyCommand(commands.generateCommand());
+        }
+
+        applyCommand(commands.createCompletion());
+        applyCommand(commands.createFixingPush());
+        for (int round = 0; round < 4; round++) {
+            List.copyOf(queue.getPendingChanges()).forEach(change -> {
+                applyCommand(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
+                passAllBuilds();
+            });
+            passAllBuilds();
+            applyCommand(commands.createIntent());
+            applyCommand(commands.createCompletion());
+        }
+        assertThat(checker.finishCheck().violation()).isNull();
+    }
+
+    private void passAllBuilds() {
+        for (Build build : queue.getLedger().getSessionBuilds(SESSION)) {
+            applyCommand(new Command.FinishBuild(build.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
+        }
+    }
+
+    private void applyCommand(Command command) {
+        replica = QueueStateMachine.restoreSnapshot(replica.createSnapshot(), replicaHistory);
+        Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
+        assertThat(replica.applyCommand(transition.timeMs(), command)).isEqualTo(transition);
+        LogEntry.fromTransition(transition).forEach(checker::checkEntry);
+        for (Build build : replica.getView().getLedger().getChargedBuilds()) {
+            if (build.getRecord().state() == BuildState.RUNNING) {
+                BuildRequest request = replica.createBuildRequest(build);
+                assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
+            }
+        }
+    }
+}

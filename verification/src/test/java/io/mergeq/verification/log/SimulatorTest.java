@@ -1,0 +1,164 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.simulator.TestWorkloads.createChange;
+import static io.mergeq.simulator.TestWorkloads.createWorkload;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.Command;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.planner.Planner;
+import io.mergeq.planner.Policy;
+import io.mergeq.simulator.Oracle;
+import io.mergeq.simulator.QueueStalledException;
+import io.mergeq.simulator.Simulator;
+import io.mergeq.simulator.generator.LoadDescription;
+import io.mergeq.simulator.generator.LoadParameter;
+import io.mergeq.simulator.generator.Profile;
+import io.mergeq.simulator.generator.WorkloadGenerator;
+import io.mergeq.simulator.metrics.Metrics;
+import io.mergeq.simulator.metrics.MetricsCollector;
+import io.mergeq.simulator.workload.Workload;
+import io.mergeq.simulator.workload.WorkloadChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SimulatorTest {
+    private static final int CHANGE_COUNT = 120;
+
+    /** Proposes the same commands in every round. */
+    private record FixedPlanner(List<Command> commands, LongSupplier nextRoundAtMs) implements Planner {
+        @Override
+        public void observeTransition(Transition transition) {}
+
+        @Override
+        public List<Command> planRound(long nowMs) {
+            return commands;
+        }
+
+        @Override
+        public long getNextRoundAtMs() {
+            return nextRoundAtMs.getAsLong();
+        }
+
+        @Override
+        public double getLandProbability(PendingChange change) {
+            return 1;
+        }
+    }
+
+    static Stream<Arguments> listProfilesAndPolicies() {
+        return Arrays.stream(Profile.values())
+                .flatMap(profile -> Arrays.stream(Policy.values()).map(policy -> Arguments.of(profile, policy)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listProfilesAndPolicies")
+    void keepsEveryPromise(Profile profile, Policy policy) {
+        Workload workload = generateShortWorkload(profile);
+        List<LogEntry> log = new ArrayList<>();
+
+        Metrics metrics = runPolicy(workload, policy, log);
+
+        assertThat(HistoryChecker.forSimulation(workload).checkLog(log).violation())
+                .isNull();
+        assertThat(HistoryChecker.forCluster(0).checkLog(log).violation()).isNull();
+        MetricsCollector collector = new MetricsCollector(workload);
+        log.forEach(collector::recordEntry);
+        assertThat(collector.computeMetrics()).isEqualTo(metrics);
+        assertThat(metrics.landed()).isGreaterThan(metrics.changes() / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void isDeterministic(Policy policy) {
+        List<LogEntry> firstLog = new ArrayList<>();
+        List<LogEntry> secondLog = new ArrayList<>();
+
+        runPolicy(generateShortWorkload(Profile.FLAKY), policy, firstLog);
+        runPolicy(generateShortWorkload(Profile.FLAKY), policy, secondLog);
+
+        assertThat(secondLog).isNotEmpty().isEqualTo(firstLog);
+    }
+
+    @Test
+    void measuresFailureAndRebuild() {
+        Workload workload = createWorkload(createChange("a", 0, Defect.of("t")), createChange("b", 60));
+
+        // Two builds fail change a at 200 s, and the only build of change b ends at 300 s.
+        assertThat(runPolicy(workload, Policy.NO_SPECULATION, new ArrayList<>()))
+                .isEqualTo(new Metrics(2, 1, 1, 0, 4.0, 4.0, 4.0, 3.33, 0, 1.5, 2.5, 1));
+        assertThat(Oracle.runWorkload(workload))
+                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, 1.67, 0, 1, 1.67, 2));
+    }
+
+    @Test
+    void oracleWaitsForDependenciesAndFailsStacks() {
+        SimulationSpec shortBuild = SimulationSpec.of(1, 1, List.of());
+        Metrics metrics = Oracle.runWorkload(createWorkload(
+                createChange("a", 0, Defect.of("t")),
+                new WorkloadChange("stacked", 1, "author", List.of("t"), 1, "a", null, shortBuild),
+                new WorkloadChange("cancelled", 2, "author", List.of("t"), 1, null, 50.0, shortBuild),
+                new WorkloadChange("waiting", 40, "author", List.of("t"), 1, null, null, shortBuild)));
+
+        assertThat(metrics)
+                .extracting(
+                        Metrics::landed, Metrics::failed, Metrics::cancelled, Metrics::p99Min, Metrics::falseRejections)
+                .containsExactly(1, 2, 1, 1.0, 0);
+    }
+
+    @Test
+    void toleratesLongIdlePeriods() {
+        Workload workload = createWorkload(createChange("a", 0), createChange("b", 1_000_000));
+
+        assertThat(runPolicy(workload, Policy.DEFAULT, new ArrayList<>()).landed())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void reportsStalledQueue() {
+        Workload workload = createWorkload(createChange("a", 0));
+        Command probe = new Command.FundBuild(new ChangeId("a"), BuildKind.PROBE, List.of());
+
+        assertThatThrownBy(() ->
+                        Simulator.runWorkload(workload, queue -> new FixedPlanner(List.of(), () -> Long.MAX_VALUE)))
+                .isInstanceOf(QueueStalledException.class)
+                .hasMessageContaining("(oldest: a): no build is running");
+        assertThatThrownBy(() -> Simulator.runWorkload(
+                        workload, queue -> new FixedPlanner(List.of(), () -> queue.getTimeMs() + 1000)))
+                .hasMessageContaining("no change became final");
+        assertThatThrownBy(() -> Simulator.runWorkload(
+                        workload, queue -> new FixedPlanner(List.of(probe), () -> Long.MAX_VALUE)))
+                .hasMessageContaining("no change became final");
+    }
+
+    private static Workload generateShortWorkload(Profile profile) {
+        LoadDescription load = profile.getDescription();
+        return WorkloadGenerator.generateWorkload(
+                load.withValue(LoadParameter.HOURS, CHANGE_COUNT / load.getValue(LoadParameter.CHANGES_PER_HOUR))
+                        .withValue(LoadParameter.BUDGET, CHANGE_COUNT)
+                        .withValue(LoadParameter.EPISODE_START_S, 240),
+                1);
+    }
+
+    private static Metrics runPolicy(Workload workload, Policy policy, List<LogEntry> log) {
+        return Simulator.runWorkload(
+                workload,
+                queue -> policy.createPlanner(queue, List.of()),
+                transition -> log.addAll(LogEntry.fromTransition(transition)));
+    }
+}
