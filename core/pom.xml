@@ -9,4 +9,11 @@
   </parent>
   <artifactId>mergeq-core</artifactId>
   <description>Domain types and the deterministic queue state machine</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+      <version>1.6.30</version>
+    </dependency>
+  </dependencies>
 </project>

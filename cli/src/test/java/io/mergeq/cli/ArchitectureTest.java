@@ -92,6 +92,8 @@ class ArchitectureTest {
                         "java.util",
                         "java.util.function",
                         "java.util.stream",
+                        "java.nio",
+                        "org.roaringbitmap..",
                         "org.jspecify.annotations")
                 .check(CLASSES);
         noClasses()

@@ -6,22 +6,30 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
-import java.util.Arrays;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.List;
 import java.util.TreeSet;
 
 /** A live view of a build. Only the state machine mutates it. */
 public final class Build {
     private final PendingChange head;
-    private final long[] includedSequences;
+    private final SequenceSet included;
+
+    /** The dependencies that a path assumes not to land. A probe does not list them. */
+    private final SequenceSet omitted;
+
     private BuildRecord record;
 
-    /** Creates a build whose tree holds the pending dependencies {@code included}, given in queue order. */
-    Build(PendingChange head, List<PendingChange> included, BuildRecord record) {
+    Build(PendingChange head, SequenceSet included, SequenceSet omitted, BuildRecord record) {
         this.head = head;
-        this.includedSequences =
-                included.stream().mapToLong(PendingChange::getSequence).toArray();
+        this.included = included;
+        this.omitted = omitted;
         this.record = record;
+    }
+
+    /** Creates a build whose {@code head} is outside the graph. */
+    Build(PendingChange head, BuildRecord record) {
+        this(head, SequenceSet.EMPTY, SequenceSet.EMPTY, record);
     }
 
     public BuildId getId() {
@@ -46,7 +54,21 @@ public final class Build {
 
     /** Returns whether the build's tree holds {@code dependency}, an unresolved dependency of the head. */
     public boolean includesDependency(PendingChange dependency) {
-        return Arrays.binarySearch(includedSequences, dependency.getSequence()) >= 0;
+        return included.contains(dependency.getSequence());
+    }
+
+    /** Returns the unresolved dependencies in the build's tree, in queue order, without reading the omitted ones. */
+    public List<PendingChange> getIncludedDependencies() {
+        return listDependencies(included);
+    }
+
+    /** Returns the other unresolved dependencies in queue order. Only for a probe does this read the included ones. */
+    public List<PendingChange> getOmittedDependencies() {
+        return getKind() == BuildKind.PROBE
+                ? head.getDependencies().stream()
+                        .filter(dependency -> !includesDependency(dependency))
+                        .toList()
+                : listDependencies(omitted);
     }
 
     /** Returns whether a pass of this build lands its head if its remaining assumptions hold. */
@@ -56,18 +78,8 @@ public final class Build {
                 && record.cancelReason() != CancelReason.INVALIDATED;
     }
 
-    /** Returns whether the build's tree holds exactly {@code expected}, a subsequence of the head's dependencies. */
-    boolean includesExactly(List<PendingChange> expected) {
-        int matchedCount = 0;
-        for (PendingChange dependency : head.dependencies) {
-            boolean isExpected =
-                    matchedCount < expected.size() && expected.get(matchedCount).equals(dependency);
-            if (isExpected != includesDependency(dependency)) {
-                return false;
-            }
-            matchedCount += isExpected ? 1 : 0;
-        }
-        return true;
+    private List<PendingChange> listDependencies(SequenceSet sequences) {
+        return head.graph == null ? List.of() : head.graph.listChangesAhead(head, sequences);
     }
 
     void recordCancelRequest(CancelReason reason) {

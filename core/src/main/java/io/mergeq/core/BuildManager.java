@@ -15,11 +15,8 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.WorkerSession;
-import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.Verdict;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,20 +38,12 @@ final class BuildManager {
         if (state.ledger.getFreeSlotCount() == 0) {
             throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a build of " + head);
         }
-        List<PendingChange> included = new ArrayList<>();
-        List<PendingChange> excluded = new ArrayList<>();
-        if (command.kind() == BuildKind.PROBE) {
-            included.addAll(head.getPendingAncestors());
-        } else {
-            partitionDependencies(head, command.assumesNotLanded(), included, excluded);
-        }
-        List<Build> samePathBuilds = findSamePathBuilds(head, command.kind(), included);
-        chargeBuild(head, command.kind(), included, excluded, getAvoidedWorkers(head, samePathBuilds));
+        BuildPath path = BuildPath.resolveCommand(state, head, command);
+        chargeBuild(head, path, getAvoidedWorkers(head, findSamePathBuilds(head, path)));
     }
 
     Build fundMainlineCheck(List<String> targets) {
-        return chargeBuild(
-                PendingChange.createMainlineHead(targets), BuildKind.MAINLINE_CHECK, List.of(), List.of(), Set.of());
+        return chargeBuild(PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, Set.of());
     }
 
     void preemptBuild(BuildId id) throws CommandRejectedException {
@@ -76,31 +65,38 @@ final class BuildManager {
         finishedBuilds.forEach(head::addBuild);
     }
 
-    private Build chargeBuild(
-            PendingChange head,
-            BuildKind kind,
-            List<PendingChange> included,
-            List<PendingChange> excluded,
-            Set<String> avoidedWorkers) {
+    private Build chargeBuild(PendingChange head, BuildPath path, Set<String> avoidedWorkers) {
+
         WorkerSession session = state.ledger.chooseSession(avoidedWorkers);
         BuildSpec spec = new BuildSpec(
                 new BuildId(state.nextBuildId++),
                 head.getId(),
-                kind,
+                path.kind(),
                 head.fundedBuildCount++,
-                included.stream().map(PendingChange::getId).toList(),
-                excluded.stream().map(PendingChange::getId).toList(),
+                createChangeList(path.included()),
+                createChangeList(path.omitted()),
                 state.getFinalCount(FinalState.LANDED),
                 session.id(),
                 session.workerName(),
                 state.timeMs,
                 state.mainline.commit);
-        Build build = new Build(head, included, new BuildRecord(spec, null, null, List.of()));
+        Build build = new Build(
+                head,
+                state.graph.findSequences(spec.assumesLanded()),
+                state.graph.findSequences(spec.assumesNotLanded()),
+                new BuildRecord(spec, null, null, List.of()));
         head.addBuild(build);
         state.graph.omissions.addBuild(build);
         state.ledger.chargeSlot(build);
         state.events.add(new QueueEvent.BuildFunded(spec));
         return build;
+    }
+
+    private ChangeList createChangeList(List<PendingChange> changes) {
+        return state.rulesVersion >= RulesVersion.V2
+                ? ChangeList.ofSequences(
+                        changes.stream().mapToLong(PendingChange::getSequence).toArray())
+                : new ChangeList.Ids(changes.stream().map(PendingChange::getId).toList());
     }
 
     Build requireChargedBuild(BuildId id) throws CommandRejectedException {
@@ -161,57 +157,23 @@ final class BuildManager {
                     sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
                 }
                 build.recordContradiction(sharedTargets);
-                if (build.getKind() != BuildKind.PROBE) {
+                if (build.getKind() != BuildKind.PROBE || (!landed && state.rulesVersion >= RulesVersion.V2)) {
                     requestCancel(build, CancelReason.REFUTED);
                 }
             }
         }
     }
 
-    private void partitionDependencies(
-            PendingChange head,
-            List<ChangeId> assumesNotLanded,
-            List<PendingChange> included,
-            List<PendingChange> excluded)
-            throws CommandRejectedException {
-        for (ChangeId id : assumesNotLanded) {
-            if (state.findVerdict(id) instanceof Verdict.Landed) {
-                throw new CommandRejectedException(INVALID_PATH, "path of " + head + " omits landed change " + id);
-            }
-        }
-        Set<ChangeId> excludedIds = new HashSet<>(assumesNotLanded);
-        requireParentInPath(head, head, excludedIds);
-        for (PendingChange dependency : head.dependencies) {
-            if (excludedIds.contains(dependency.getId())) {
-                excluded.add(dependency);
-            } else {
-                requireParentInPath(head, dependency, excludedIds);
-                included.add(dependency);
-            }
-        }
-    }
-
-    private static void requireParentInPath(PendingChange head, PendingChange change, Set<ChangeId> excludedIds)
-            throws CommandRejectedException {
-        PendingChange parent = change.pendingParent;
-        if (parent != null && excludedIds.contains(parent.getId())) {
+    /** Returns the running builds of {@code path}, and rejects a build that may not join them. */
+    private List<Build> findSamePathBuilds(PendingChange head, BuildPath path) throws CommandRejectedException {
+        BuildKind kind = path.kind();
+        List<Build> builds =
+                head.runningBuilds.stream().filter(path::matchesBuild).toList();
+        List<Build> sameKindBuilds =
+                builds.stream().filter(build -> build.getKind() == kind).toList();
+        if (sameKindBuilds.size() >= (kind == BuildKind.HEDGE ? state.getMaxHedgeCount() : 1)) {
             throw new CommandRejectedException(
-                    INVALID_PATH, "path of " + head + " includes " + change + " without its parent " + parent);
-        }
-    }
-
-    /** Returns the running builds of the same path, and rejects a build of {@code kind} that may not join them. */
-    private static List<Build> findSamePathBuilds(PendingChange head, BuildKind kind, List<PendingChange> included)
-            throws CommandRejectedException {
-        List<Build> builds = head.runningBuilds.stream()
-                .filter(build -> (build.getKind() == BuildKind.PROBE) == (kind == BuildKind.PROBE)
-                        && build.includesExactly(included))
-                .toList();
-        for (Build build : builds) {
-            if (build.getKind() == kind) {
-                throw new CommandRejectedException(
-                        DUPLICATE_BUILD, "build " + build.getId() + " already runs this path of " + head);
-            }
+                    DUPLICATE_BUILD, "build " + sameKindBuilds.get(0).getId() + " already runs this path of " + head);
         }
         if (kind == BuildKind.HEDGE && builds.isEmpty()) {
             throw new CommandRejectedException(INVALID_PATH, "hedged path of " + head + " is not running");

@@ -24,7 +24,7 @@ final class BuildRequestFactory {
     BuildRequest createRequest(Build build) {
         BuildSpec spec = build.getSpec();
         Map<Long, BuildRequest.TreeChange> changesBySequence = new TreeMap<>();
-        for (ChangeId id : spec.assumesLanded()) {
+        for (ChangeId id : spec.assumesLanded().listIds(state)) {
             addWithAncestors(id, spec, changesBySequence);
         }
         if (spec.kind() != BuildKind.MAINLINE_CHECK) {

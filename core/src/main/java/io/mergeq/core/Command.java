@@ -67,10 +67,27 @@ public sealed interface Command {
      *
      * @param assumesNotLanded the dependencies left out of the tree; all other unresolved dependencies are assumed to
      *     land. Empty for a probe.
+     * @param includedDependencies the dependencies in a probe's tree, to which stack ancestors are added. Empty for a path.
      */
-    record FundBuild(ChangeId head, BuildKind kind, List<ChangeId> assumesNotLanded) implements Command {
+    record FundBuild(
+            ChangeId head, BuildKind kind, List<ChangeId> assumesNotLanded, List<ChangeId> includedDependencies)
+            implements Command {
         public FundBuild {
             assumesNotLanded = List.copyOf(assumesNotLanded);
+            includedDependencies = List.copyOf(includedDependencies);
+        }
+
+        public FundBuild(ChangeId head, BuildKind kind, List<ChangeId> assumesNotLanded) {
+            this(head, kind, assumesNotLanded, List.of());
+        }
+
+        public static FundBuild createProbe(ChangeId head, List<ChangeId> includedDependencies) {
+            return new FundBuild(head, BuildKind.PROBE, List.of(), includedDependencies);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return includedDependencies.isEmpty() ? RulesVersion.V1 : RulesVersion.V2;
         }
 
         @Override

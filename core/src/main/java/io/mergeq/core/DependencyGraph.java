@@ -1,115 +1,153 @@
 package io.mergeq.core;
 
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The pending changes, and an edge from each to every earlier one that shares a target with it. */
+/**
+ * The pending changes in queue order, overall and for each target. A change depends on every earlier one that shares a target
+ * with it. {@link Conflicts} derives these edges, so memory is linear in the changes and their targets.
+ */
 final class DependencyGraph {
     final OmissionIndex omissions = new OmissionIndex();
 
-    private final Map<ChangeId, PendingChange> changes = new LinkedHashMap<>();
-    private final Map<String, List<PendingChange>> changesByTarget = new HashMap<>();
+    private final TargetQueue allChanges = new TargetQueue("");
+    private final TargetQueue wildcardChanges = new TargetQueue(ChangeSpec.ALL_TARGETS);
+    private final Map<String, TargetQueue> queuesByTarget =
+            new HashMap<>(Map.of(ChangeSpec.ALL_TARGETS, wildcardChanges));
+    private final Map<ChangeId, PendingChange> changesById = new HashMap<>();
+    private final Map<Long, PendingChange> changesBySequence = new HashMap<>();
     private final Map<String, Set<PendingChange>> changesByAuthor = new HashMap<>();
 
-    private long edgeCount;
-
     long estimateIndexBytes() {
-        return (long) HeapSizes.INDEXED_TARGET_BYTES * changesByTarget.size() + HeapSizes.EDGE_BYTES * edgeCount;
+        return (long) HeapSizes.INDEXED_TARGET_BYTES * (queuesByTarget.size() - 1);
     }
 
-    Collection<PendingChange> getChanges() {
-        return Collections.unmodifiableCollection(changes.values());
+    List<PendingChange> getChanges() {
+        return allChanges;
     }
 
     Collection<PendingChange> getChangesByAuthor(String author) {
         return Collections.unmodifiableCollection(changesByAuthor.getOrDefault(author, Set.of()));
     }
 
-    /** Returns the changes whose targets literally include {@code target}, in queue order. */
-    List<PendingChange> getChangesByTarget(String target) {
-        return Collections.unmodifiableList(changesByTarget.getOrDefault(target, List.of()));
+    TargetQueue getTargetQueue(String target) {
+        TargetQueue queue = queuesByTarget.get(target);
+        return queue != null ? queue : new TargetQueue(target);
     }
 
     @Nullable
     PendingChange findChange(ChangeId id) {
-        return changes.get(id);
+        return changesById.get(id);
     }
 
-    /** Appends {@code change}, whose sequence exceeds that of every change in the graph. */
+    @Nullable
+    PendingChange findChange(long sequence) {
+        return changesBySequence.get(sequence);
+    }
+
+    /** Returns the sequences of {@code changes}, possibly without those that have left the graph. */
+    SequenceSet findSequences(ChangeList changes) {
+        if (changes instanceof ChangeList.Ids list) {
+            return SequenceSet.of(list.ids().stream()
+                    .map(changesById::get)
+                    .filter(Objects::nonNull)
+                    .mapToLong(PendingChange::getSequence));
+        }
+        return ((ChangeList.Sequences) changes).toSet();
+    }
+
+    /** Returns those of {@code sequences} that are in the graph and precede {@code head}, in queue order. */
+    List<PendingChange> listChangesAhead(PendingChange head, SequenceSet sequences) {
+        return sequences
+                .streamSequences()
+                .mapToObj(changesBySequence::get)
+                .filter(change -> change != null && change.getRank() < head.getRank())
+                .sorted(PendingChange.QUEUE_ORDER)
+                .toList();
+    }
+
+    /** Inserts {@code change} at its rank. Its stack parent, if pending, must already be in the graph. */
     void addChange(PendingChange change) {
         ChangeSpec spec = change.getSpec();
-        change.dependencies.addAll(findConflicts(spec));
-        change.dependencies.sort(PendingChange.QUEUE_ORDER);
-        edgeCount += change.dependencies.size();
-        for (PendingChange dependency : change.dependencies) {
-            dependency.dependents.add(change);
-        }
-        change.pendingParent = spec.parent() == null ? null : changes.get(spec.parent());
+        List<TargetQueue> queues = new ArrayList<>();
         for (String target : spec.targets()) {
-            changesByTarget
-                    .computeIfAbsent(target, unused -> new ArrayList<>(1))
-                    .add(change);
+            queues.add(queuesByTarget.computeIfAbsent(target, TargetQueue::new));
         }
-        changes.put(spec.id(), change);
+        queues.add(wildcardChanges);
+        change.graph = this;
+        change.conflicts = new Conflicts(change, spec.affectsAllTargets() ? List.of(allChanges) : queues);
+        forEachContainingQueue(change, queue -> queue.insertChange(change));
+        change.pendingParent = spec.parent() == null ? null : changesById.get(spec.parent());
+        if (change.pendingParent != null) {
+            change.pendingParent.pendingChildren.add(change);
+        }
+        changesById.put(spec.id(), change);
+        changesBySequence.put(change.getSequence(), change);
         changesByAuthor
                 .computeIfAbsent(spec.author(), unused -> new LinkedHashSet<>())
                 .add(change);
     }
 
-    /**
-     * Removes {@code change} and all its edges. The lists are searched linearly: that reads no element's memory, whereas a
-     * binary search has a cache miss at every step, and the removal takes linear time anyway.
-     */
     void removeChange(PendingChange change) {
-        changes.remove(change.getId());
+        changesById.remove(change.getId());
+        changesBySequence.remove(change.getSequence());
         changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
             authorChanges.remove(change);
             return authorChanges.isEmpty() ? null : authorChanges;
         });
         omissions.removeChange(change);
-        for (String target : change.getSpec().targets()) {
-            List<PendingChange> affectingChanges = Objects.requireNonNull(changesByTarget.get(target));
-            affectingChanges.remove(change);
-            if (affectingChanges.isEmpty()) {
-                changesByTarget.remove(target);
+        forEachContainingQueue(change, queue -> {
+            queue.removeChange(change);
+            if (queue.isEmpty() && !queue.getTarget().equals(ChangeSpec.ALL_TARGETS)) {
+                queuesByTarget.remove(queue.getTarget());
             }
+        });
+        change.pendingChildren.forEach(child -> child.pendingParent = null);
+        change.pendingChildren.clear();
+        if (change.pendingParent != null) {
+            change.pendingParent.pendingChildren.remove(change);
+            change.pendingParent = null;
         }
-        for (PendingChange dependency : change.dependencies) {
-            dependency.dependents.remove(dependency.dependents.lastIndexOf(change));
-        }
-        for (PendingChange dependent : change.dependents) {
-            dependent.dependencies.remove(change);
-            if (dependent.pendingParent == change) {
-                dependent.pendingParent = null;
-            }
-        }
-        edgeCount -= change.dependencies.size() + change.dependents.size();
-        change.dependencies.clear();
-        change.dependents.clear();
-        change.pendingParent = null;
+        change.graph = null;
+        change.conflicts = new Conflicts(change, List.of());
         change.resolved = true;
     }
 
-    private Collection<PendingChange> findConflicts(ChangeSpec spec) {
-        if (spec.affectsAllTargets()) {
-            return changes.values();
+    /** Returns at least the changes whose only dependency on one of their targets is {@code change}, with repetitions. */
+    List<PendingChange> listSuccessors(PendingChange change) {
+        List<PendingChange> successors = new ArrayList<>();
+        for (TargetQueue queue : change.getConflictQueues()) {
+            for (PendingChange successor : queue.getChangesBehind(change)) {
+                successors.add(successor);
+                if (!change.getSpec().affectsAllTargets() || successor.getSpec().affectsAllTargets()) {
+                    break;
+                }
+            }
         }
-        Set<PendingChange> conflicts =
-                new LinkedHashSet<>(changesByTarget.getOrDefault(ChangeSpec.ALL_TARGETS, List.of()));
-        for (String target : spec.targets()) {
-            conflicts.addAll(changesByTarget.getOrDefault(target, List.of()));
+        return successors;
+    }
+
+    private void forEachContainingQueue(PendingChange change, Consumer<TargetQueue> action) {
+        action.accept(allChanges);
+        if (change.getSpec().affectsAllTargets()) {
+            action.accept(wildcardChanges);
+        } else {
+            change.getConflictQueues()
+                    .subList(0, change.getSpec().targets().size())
+                    .forEach(action);
         }
-        return conflicts;
     }
 }

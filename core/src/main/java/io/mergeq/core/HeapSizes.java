@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;
@@ -13,9 +14,6 @@ import java.util.List;
 public final class HeapSizes {
     /** What a coordinator's two copies of the graph and its planner need for one distinct target. */
     public static final int INDEXED_TARGET_BYTES = 512;
-
-    /** What they need for one dependency edge. */
-    static final int EDGE_BYTES = 32;
 
     private static final int RECORD_BYTES = 256;
     private static final int STRING_BYTES = 64;
@@ -62,10 +60,15 @@ public final class HeapSizes {
     }
 
     private static long estimateBytes(BuildSpec build) {
-        return RECORD_BYTES
-                + (long) REFERENCE_BYTES
-                        * (build.assumesLanded().size()
-                                + build.assumesNotLanded().size());
+        return RECORD_BYTES + estimateBytes(build.assumesLanded()) + estimateBytes(build.assumesNotLanded());
+    }
+
+    private static long estimateBytes(ChangeList changes) {
+        return changes instanceof ChangeList.Sequences list
+                ? list.segments().stream()
+                        .mapToLong(segment -> RECORD_BYTES + (long) segment.getByteCount())
+                        .sum()
+                : (long) REFERENCE_BYTES * changes.size();
     }
 
     private static long estimateBytes(List<String> texts) {

@@ -32,13 +32,13 @@ final class HoldManager {
             state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
             if (inGraph) {
                 builds.invalidateBuilds(change);
-                for (PendingChange dependent : change.dependents) {
-                    builds.refuteBuilds(dependent, change, false);
-                    evaluationScheduler.accept(dependent);
-                    if (dependent.pendingParent == change) {
-                        worklist.add(dependent);
+                for (PendingChange dependent : change.getDependents()) {
+                    if (dependent.fundedBuildCount > 0) {
+                        builds.refuteBuilds(dependent, change, false);
+                        evaluationScheduler.accept(dependent);
                     }
                 }
+                worklist.addAll(change.pendingChildren);
                 state.graph.removeChange(change);
                 state.mainline.heldChanges.put(change.getId(), change);
             }
@@ -103,7 +103,7 @@ final class HoldManager {
     private void releaseChange(PendingChange change) {
         state.mainline.heldChanges.remove(change.getId());
         change.resetForRelease(state.nextSequence++);
-        state.graph.addChange(change);
+        state.addToGraph(change);
         state.events.add(new MainlineEvent.ChangeReleased(
                 change.getId(), change.getSequence(), change.getSpec().targets()));
     }

@@ -122,7 +122,7 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
     private void rejectChange(MainlineCommand.RejectChange command) throws CommandRejectedException {
         requireIdleMainline(command.mainlineCommit());
         PendingChange change = state.requirePendingChange(command.change());
-        if (!change.dependencies.isEmpty()) {
+        if (change.hasDependencies()) {
             throw new CommandRejectedException(INSUFFICIENT_EVIDENCE, "change " + change + " has dependencies");
         }
         verdicts.resolveChange(change, new Verdict.Failed(command.reason(), command.message(), null, null, null));

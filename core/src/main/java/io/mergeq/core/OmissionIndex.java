@@ -2,9 +2,12 @@ package io.mergeq.core;
 
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,17 +22,14 @@ import java.util.function.Consumer;
  */
 final class OmissionIndex {
     private final Map<String, Set<PendingChange>> probedHeadsByTarget = new HashMap<>();
+    private final Set<PendingChange> probedHeads = new LinkedHashSet<>();
 
     void addBuild(Build build) {
         PendingChange head = build.getHead();
         if (build.getKind() != BuildKind.PROBE) {
-            for (PendingChange dependency : head.dependencies) {
-                if (!build.includesDependency(dependency) && dependency.omittingDependents.lastIndexOf(head) < 0) {
-                    dependency.omittingDependents.add(head);
-                }
-            }
-        } else if (!head.dependencies.isEmpty()) {
-            head.probed = true;
+            addOmissions(head, build.getOmittedDependencies());
+        } else if (head.hasDependencies()) {
+            probedHeads.add(head);
             for (String target : head.getSpec().targets()) {
                 probedHeadsByTarget
                         .computeIfAbsent(target, unused -> new HashSet<>())
@@ -38,16 +38,24 @@ final class OmissionIndex {
         }
     }
 
-    /** Removes {@code change}, which must still have its edges. */
+    /** Records that a build of {@code head} omits {@code dependencies}. */
+    void addOmissions(PendingChange head, List<PendingChange> dependencies) {
+        List<PendingChange> unindexed = dependencies.stream()
+                .filter(dependency -> !head.indexedOmissions.contains(dependency.getSequence()))
+                .toList();
+        unindexed.forEach(dependency -> dependency.omittingDependents.add(head));
+        head.indexedOmissions = head.indexedOmissions.union(PendingChange.collectSequences(unindexed));
+    }
+
+    /** Removes {@code change}. Its dependencies keep listing it, because finding it in their lists takes linear time. */
     void removeChange(PendingChange change) {
         change.omittingDependents.clear();
-        change.dependencies.forEach(dependency -> dependency.omittingDependents.remove(change));
+        change.indexedOmissions = SequenceSet.EMPTY;
         removeProbedHead(change);
     }
 
     private void removeProbedHead(PendingChange change) {
-        if (change.probed) {
-            change.probed = false;
+        if (probedHeads.remove(change)) {
             for (String target : change.getSpec().targets()) {
                 updateProbedHeads(target, heads -> heads.remove(change));
             }
@@ -60,23 +68,31 @@ final class OmissionIndex {
      */
     Collection<PendingChange> pollContradictedHeads(PendingChange change) {
         Set<PendingChange> result = new TreeSet<>(PendingChange.QUEUE_ORDER);
-        result.addAll(change.omittingDependents);
+        change.omittingDependents.stream()
+                .filter(head -> !head.resolved && head.getRank() > change.getRank())
+                .forEach(result::add);
         if (change.getSpec().affectsAllTargets()) {
-            change.dependents.stream().filter(head -> head.probed).forEach(result::add);
-            result.stream().filter(head -> head.pendingParent == null).forEach(this::removeProbedHead);
+            probedHeads.stream()
+                    .filter(head -> head.getRank() > change.getRank())
+                    .forEach(result::add);
+            result.stream().filter(head -> !hasProbeWith(head, change)).forEach(this::removeProbedHead);
             return result;
         }
         Consumer<Set<PendingChange>> collector = heads -> heads.removeIf(head -> {
-            if (head.getSequence() <= change.getSequence()) {
+            if (head.getRank() <= change.getRank()) {
                 return false;
             }
             result.add(head);
-            // A probe includes the stack ancestors of its head, so their landing does not contradict it.
-            return head.pendingParent == null;
+            return !hasProbeWith(head, change);
         });
         updateProbedHeads(ChangeSpec.ALL_TARGETS, collector);
         change.getSpec().targets().forEach(target -> updateProbedHeads(target, collector));
         return result;
+    }
+
+    private static boolean hasProbeWith(PendingChange head, PendingChange dependency) {
+        return head.getBuilds().stream()
+                .anyMatch(build -> build.getKind() == BuildKind.PROBE && build.includesDependency(dependency));
     }
 
     private void updateProbedHeads(String target, Consumer<Set<PendingChange>> mutation) {

@@ -8,16 +8,18 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A live view of a change in the dependency graph. Only the state machine mutates it. */
 public final class PendingChange {
-    /** Orders changes by acceptance. */
-    public static final Comparator<PendingChange> QUEUE_ORDER = Comparator.comparingLong(PendingChange::getSequence);
+    public static final Comparator<PendingChange> QUEUE_ORDER =
+            (first, second) -> Long.compare(first.getRank(), second.getRank());
 
     /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
     static final int MAX_INCONCLUSIVE_BUILDS = 32;
@@ -26,16 +28,23 @@ public final class PendingChange {
     private long sequence;
     private final long acceptedAtMs;
 
-    final List<PendingChange> dependencies = new ArrayList<>();
-    final List<PendingChange> dependents = new ArrayList<>();
+    final List<PendingChange> pendingChildren = new ArrayList<>();
 
-    /** The dependents with a path that omits this change. {@link OmissionIndex} maintains it and {@link #probed}. */
+    /** The dependents with a path that omits this change. {@link OmissionIndex} maintains it and {@link #indexedOmissions}. */
     final List<PendingChange> omittingDependents = new ArrayList<>();
 
     final List<Build> runningBuilds = new ArrayList<>();
     final List<Build> cancellingBuilds = new ArrayList<>();
     final List<Build> conclusiveBuilds = new ArrayList<>();
     final List<Build> inconclusiveBuilds = new ArrayList<>();
+
+    Conflicts conflicts = new Conflicts(this, List.of());
+
+    /** The dependencies whose {@link #omittingDependents} list this change. */
+    SequenceSet indexedOmissions = SequenceSet.EMPTY;
+
+    @Nullable
+    DependencyGraph graph;
 
     @Nullable
     PendingChange pendingParent;
@@ -45,7 +54,9 @@ public final class PendingChange {
 
     int fundedBuildCount;
     boolean urgent;
-    boolean probed;
+
+    /** Marks the change while {@link Conflicts} merges queues. */
+    boolean visited;
 
     /** Whether the change is outside the graph: final or held. */
     boolean resolved;
@@ -63,6 +74,10 @@ public final class PendingChange {
         return head;
     }
 
+    static SequenceSet collectSequences(List<PendingChange> changes) {
+        return SequenceSet.of(changes.stream().mapToLong(PendingChange::getSequence));
+    }
+
     public ChangeId getId() {
         return spec.id();
     }
@@ -71,8 +86,13 @@ public final class PendingChange {
         return spec;
     }
 
-    /** Returns the index in acceptance order. Every dependency has a smaller one. */
+    /** Returns the index in the order of acceptances and releases. A move does not change it. */
     public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the key of {@link #QUEUE_ORDER}. Every dependency has a smaller one. */
+    public long getRank() {
         return sequence;
     }
 
@@ -104,14 +124,59 @@ public final class PendingChange {
         return ancestors;
     }
 
-    /** Returns the unresolved dependencies in queue order. */
-    public List<PendingChange> getDependencies() {
-        return Collections.unmodifiableList(dependencies);
+    /** Returns the changes whose {@link #getPendingParent} is this one, in queue order. */
+    public List<PendingChange> getPendingChildren() {
+        return pendingChildren.stream().sorted(QUEUE_ORDER).toList();
     }
 
-    /** Returns the pending changes that depend on this one, in queue order. */
+    /**
+     * Returns the queues that hold the conflicting changes: one for each target in order, and then that of the changes which
+     * affect all targets. A change that itself affects all targets has only the queue of all changes. A final or held one has none.
+     */
+    public List<TargetQueue> getConflictQueues() {
+        return conflicts.getQueues();
+    }
+
+    public boolean hasDependencies() {
+        return conflicts.hasDependencies();
+    }
+
+    /** Returns whether an unresolved dependency affects {@code target}. */
+    public boolean hasDependencyOn(String target) {
+        return conflicts.hasDependencyOn(target);
+    }
+
+    /** Returns whether {@code other} is an unresolved dependency. */
+    public boolean dependsOn(PendingChange other) {
+        return !resolved
+                && !other.resolved
+                && other.getRank() < getRank()
+                && !spec.getSharedTargets(other.spec).isEmpty();
+    }
+
+    /** Tests the unresolved dependencies up to the first mismatch. One may be tested once for each shared target. */
+    public boolean allDependenciesMatch(Predicate<PendingChange> predicate) {
+        return conflicts.allDependenciesMatch(predicate);
+    }
+
+    /** Counts the unresolved dependencies, in time linear in all but the longest of {@link #getConflictQueues}. */
+    public int countDependencies() {
+        return conflicts.countDependencies();
+    }
+
+    /** Computes the unresolved dependencies in queue order, in time linear in {@link #getConflictQueues}. */
+    public List<PendingChange> getDependencies() {
+        return listNearestDependencies(Integer.MAX_VALUE);
+    }
+
+    /** Computes the last {@code limit} of {@link #getDependencies}, in time linear in {@code limit} for each target. */
+    public List<PendingChange> listNearestDependencies(int limit) {
+        return conflicts.listNearestDependencies(limit);
+    }
+
+    /** Like {@link #getDependencies}, for the pending changes that depend on this one. */
     public List<PendingChange> getDependents() {
-        return Collections.unmodifiableList(dependents);
+        return conflicts.listDependents();
     }
 
     /** Returns the builds of this head that run and have no cancel request. */

@@ -111,11 +111,15 @@ final class QueueState implements QueueView {
         List<PendingChange> heldChanges = getMainline().getHeldChanges().stream()
                 .filter(change -> change.getSpec().affectsTarget(target))
                 .toList();
-        return Stream.of(
-                        heldChanges, graph.getChangesByTarget(target), graph.getChangesByTarget(ChangeSpec.ALL_TARGETS))
+        return Stream.of(heldChanges, graph.getTargetQueue(target), graph.getTargetQueue(ChangeSpec.ALL_TARGETS))
                 .flatMap(List::stream)
                 .sorted(PendingChange.QUEUE_ORDER)
                 .toList();
+    }
+
+    @Override
+    public TargetQueue getTargetQueue(String target) {
+        return graph.getTargetQueue(target);
     }
 
     @Override
@@ -157,6 +161,17 @@ final class QueueState implements QueueView {
     @Override
     public long estimatePendingBytes() {
         return pendingSubmissionBytes + graph.estimateIndexBytes();
+    }
+
+    @Override
+    public ChangeId getChangeId(long sequence) {
+        PendingChange change = graph.findChange(sequence);
+        return change != null ? change.getId() : history.getChangeId(sequence);
+    }
+
+    void addToGraph(PendingChange change) {
+        graph.addChange(change);
+        history.addSequence(change.getSequence(), change.getId());
     }
 
     void addPendingSubmission(Submission submission) {

@@ -1,16 +1,18 @@
 package io.mergeq.core;
 
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.queue.SequenceIndex;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the queue without payloads. It is valid only on the thread that applies commands. */
-public interface QueueView {
+public interface QueueView extends SequenceIndex {
     /** Returns the time of the latest command. */
     long getTimeMs();
 
@@ -26,8 +28,16 @@ public interface QueueView {
     /** Returns the pending changes in queue order. */
     Collection<PendingChange> getPendingChanges();
 
+    /** Returns the pending changes that literally list {@code target}. The result is live until it is empty. */
+    TargetQueue getTargetQueue(String target);
+
     @Nullable
     PendingChange findPendingChange(ChangeId id);
+
+    /** Returns the number of hedges that may run on one path. */
+    default int getMaxHedgeCount() {
+        return getRulesVersion() >= RulesVersion.V2 ? BuildKind.MAX_HEDGES : 1;
+    }
 
     /** Returns the budget, the worker sessions and the builds that hold slots. */
     SlotLedger getLedger();

@@ -4,15 +4,13 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeHistory;
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Converts between the mutable state and its snapshot. Dependency edges are recomputed, not stored. */
 final class SnapshotConverter {
@@ -74,7 +72,7 @@ final class SnapshotConverter {
         for (BuildRecord record : snapshot.orphanedBuilds()) {
             if (record.spec().kind() == BuildKind.MAINLINE_CHECK) {
                 state.mainline.check = new Build(
-                        PendingChange.createMainlineHead(snapshot.mainline().checkTargets()), List.of(), record);
+                        PendingChange.createMainlineHead(snapshot.mainline().checkTargets()), record);
                 builds.add(state.mainline.check);
             } else {
                 builds.add(restoreOrphanedBuild(record, history));
@@ -93,18 +91,20 @@ final class SnapshotConverter {
         change.fundedBuildCount = stored.fundedBuildCount();
         change.holdReason = stored.holdReason();
         if (change.holdReason == null) {
-            state.graph.addChange(change);
+            state.addToGraph(change);
         } else {
             change.resolved = true;
             state.mainline.heldChanges.put(change.getId(), change);
         }
         state.addPendingSubmission(stored.submission());
+        SequenceSet dependencies = stored.builds().isEmpty()
+                ? SequenceSet.EMPTY
+                : PendingChange.collectSequences(change.getDependencies());
         for (BuildRecord record : stored.builds()) {
-            Set<ChangeId> includedIds = new HashSet<>(record.spec().assumesLanded());
-            List<PendingChange> included = change.dependencies.stream()
-                    .filter(dependency -> includedIds.contains(dependency.getId()))
-                    .toList();
-            Build build = new Build(change, included, record);
+            SequenceSet included = state.graph.findSequences(record.spec().assumesLanded());
+            SequenceSet omitted =
+                    record.spec().kind() == BuildKind.PROBE ? SequenceSet.EMPTY : dependencies.difference(included);
+            Build build = new Build(change, included, omitted, record);
             change.addBuild(build);
             state.graph.omissions.addBuild(build);
         }
@@ -116,6 +116,6 @@ final class SnapshotConverter {
                 Objects.requireNonNull(history.findChange(record.spec().head())).outcome();
         PendingChange head = new PendingChange(outcome.spec(), outcome.sequence(), outcome.acceptedAtMs());
         head.resolved = true;
-        return new Build(head, List.of(), record);
+        return new Build(head, record);
     }
 }

@@ -49,7 +49,7 @@ final class SubmissionManager {
             }
         }
         PendingChange change = new PendingChange(spec, state.nextSequence++, state.timeMs);
-        state.graph.addChange(change);
+        state.addToGraph(change);
         state.addPendingSubmission(
                 new Submission(spec, submission.payload(), submission.submitter(), submission.contentDigest()));
         state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence()));

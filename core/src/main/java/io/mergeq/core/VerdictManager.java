@@ -14,12 +14,14 @@ import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes changes final, and applies every consequence in the same transition. */
@@ -88,22 +90,26 @@ final class VerdictManager {
                 change.getBuildRecords());
         // The outcome records the cancel requests, but its event precedes theirs because it causes them.
         state.events.add(eventIndex, new QueueEvent.ChangeResolved(outcome));
-        for (PendingChange head :
-                outcome.isLanded() ? state.graph.omissions.pollContradictedHeads(change) : change.dependents) {
-            builds.refuteBuilds(head, change, outcome.isLanded());
-        }
-        for (PendingChange dependent : change.dependents) {
-            if (dependent.pendingParent == change && !outcome.isLanded()) {
-                scheduleOrphanFailure(dependent);
-            } else if (VerdictRules.canBeDecidedByNextOutcome(dependent)) {
-                scheduleEvaluation(dependent);
-            }
-        }
-        state.graph.removeChange(change);
+        removeFromGraph(change, outcome.isLanded());
         state.finalCounts.merge(verdict.state(), 1L, Long::sum);
         Submission submission = state.removePendingSubmission(change.getId());
         state.history.addChange(
                 new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
+    }
+
+    /** Refutes the builds that assumed the other outcome. A landing reads only the dependents that it can affect. */
+    private void removeFromGraph(PendingChange change, boolean landed) {
+        Collection<PendingChange> contradictedHeads =
+                landed ? state.graph.omissions.pollContradictedHeads(change) : change.getDependents();
+        contradictedHeads.forEach(head -> builds.refuteBuilds(head, change, landed));
+        if (!landed) {
+            change.pendingChildren.forEach(this::scheduleOrphanFailure);
+        }
+        List<PendingChange> successors = state.graph.listSuccessors(change);
+        state.graph.removeChange(change);
+        Stream.concat(contradictedHeads.stream(), successors.stream())
+                .filter(VerdictRules::canHaveDueVerdict)
+                .forEach(this::scheduleEvaluation);
     }
 
     /** Holds {@code change} instead of failing it if a direct push may be the cause of its failure. */

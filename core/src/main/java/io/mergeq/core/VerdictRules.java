@@ -38,7 +38,7 @@ public final class VerdictRules {
 
     /** Returns a passed build that assumed exactly the outcomes of the dependencies, once all of them are final. */
     public static @Nullable Build findLandingBuild(PendingChange change) {
-        return change.dependencies.isEmpty() ? findEligiblePass(change) : null;
+        return change.hasDependencies() ? null : findEligiblePass(change);
     }
 
     /** Returns up to {@code limit} changes that one push can land, in queue order. */
@@ -54,16 +54,17 @@ public final class VerdictRules {
 
     /** Returns whether {@code change} has a passed build that matches once {@code earlierChanges} have landed. */
     static boolean canLandAfter(PendingChange change, Set<PendingChange> earlierChanges) {
-        return earlierChanges.containsAll(change.dependencies)
+        return !change.conclusiveBuilds.isEmpty()
+                && change.allDependenciesMatch(earlierChanges::contains)
                 && change.conclusiveBuilds.stream()
                         .anyMatch(build -> build.getRecord().result() == BuildResult.PASSED
                                 && build.isEligibleForLanding()
-                                && change.dependencies.stream().allMatch(build::includesDependency));
+                                && build.getOmittedDependencies().isEmpty());
     }
 
     /** Returns the verdict of a change that did not apply in a build whose assumptions held. Merging has no flakes. */
     static @Nullable Verdict findMergeFailure(PendingChange change) {
-        if (change.dependencies.isEmpty()) {
+        if (!change.hasDependencies()) {
             for (Build build : change.conclusiveBuilds) {
                 BuildReport report =
                         Objects.requireNonNull(build.getRecord().completion()).report();
@@ -109,9 +110,9 @@ public final class VerdictRules {
         return null;
     }
 
-    /** Returns whether a verdict of {@code change} can become due when one more of its dependencies is final. */
-    static boolean canBeDecidedByNextOutcome(PendingChange change) {
-        return change.conclusiveBuilds.size() >= (change.dependencies.size() == 1 ? 1 : MAX_MATCHING_FAILURES);
+    /** Returns whether the outcome of a former dependency can have made a verdict of {@code change} due. */
+    static boolean canHaveDueVerdict(PendingChange change) {
+        return change.conclusiveBuilds.size() >= (change.hasDependencies() ? MAX_MATCHING_FAILURES : 1);
     }
 
     static boolean hasReachedFailureLimit(PendingChange change) {
@@ -132,7 +133,7 @@ public final class VerdictRules {
 
     static boolean hasReachedLossLimit(PendingChange change, SlotLedger ledger) {
         if (change.inconclusiveBuilds.size() < MAX_LOST_BUILDS
-                || !change.dependencies.isEmpty()
+                || change.hasDependencies()
                 || findEligiblePass(change) != null) {
             return false;
         }
@@ -166,20 +167,11 @@ public final class VerdictRules {
         for (String target : record.failedTargets()) {
             if (head.getSpec().listsTarget(target)
                     && !record.isContradictedOn(target)
-                    && !hasDependencyOn(head, target)) {
+                    && !head.hasDependencyOn(target)) {
                 return new MatchingFailure(build, target);
             }
         }
-        return head.dependencies.isEmpty() && !record.isContradicted() ? new MatchingFailure(build, null) : null;
-    }
-
-    private static boolean hasDependencyOn(PendingChange head, String target) {
-        for (PendingChange dependency : head.dependencies) {
-            if (dependency.getSpec().affectsTarget(target)) {
-                return true;
-            }
-        }
-        return false;
+        return !head.hasDependencies() && !record.isContradicted() ? new MatchingFailure(build, null) : null;
     }
 
     /** Returns whether a probe passed under the assumptions that {@code failure} depends on. */
@@ -194,7 +186,7 @@ public final class VerdictRules {
 
     private static boolean isConfirmed(MatchingFailure failure) {
         PendingChange change = failure.build().getHead();
-        Stream<Build> dependentBuilds = change.dependents.stream()
+        Stream<Build> dependentBuilds = change.getDependents().stream()
                 .flatMap(dependent -> dependent.conclusiveBuilds.stream())
                 .filter(build -> build.includesDependency(change));
         return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds)

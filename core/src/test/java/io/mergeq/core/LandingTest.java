@@ -97,8 +97,8 @@ class LandingTest {
     }
 
     @Test
-    void pathRunsAtMostOneBuildOfEachKind() {
-        for (BuildKind kind : List.of(BuildKind.SPECULATIVE, BuildKind.HEDGE, BuildKind.PROBE)) {
+    void pathRunsAtMostOneSpeculativeBuildAndOneProbe() {
+        for (BuildKind kind : List.of(BuildKind.SPECULATIVE, BuildKind.PROBE)) {
             queue.fundBuild("a", kind);
             queue.assertRejected(TestQueue.createFunding("a", kind), Rejection.Reason.DUPLICATE_BUILD);
         }

@@ -154,8 +154,10 @@ final class RandomReplay {
 
     private List<QueueEvent> applyCommand(Command command) {
         Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
-        // The first release's commands lack this version gate.
-        output.accept(command.toString().replace(", landsWithoutBuild=false", "") + " " + transition);
+        // The first release's commands lack these fields.
+        output.accept(
+                command.toString().replace(", landsWithoutBuild=false", "").replace(", includedDependencies=[]", "")
+                        + " " + transition);
         if (!restoredMachine.applyCommand(transition.timeMs(), command).equals(transition)) {
             throw new AssertionError("the restored state machine diverges at " + command);
         }

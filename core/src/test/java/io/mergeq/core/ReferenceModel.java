@@ -34,6 +34,7 @@ final class ReferenceModel {
     private final Map<BuildId, BuildReport> reports = new HashMap<>();
     private final Set<BuildId> chargedBuilds = new HashSet<>();
     private final Set<BuildId> runningBuilds = new HashSet<>();
+    private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
     private int budget;
     private long mainlineLength;
     private boolean paused;
@@ -43,6 +44,7 @@ final class ReferenceModel {
     void applyEvent(QueueEvent event) {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
             ChangeSpec spec = accepted.spec();
+            idsBySequence.put(accepted.sequence(), spec.id());
             dependencies.put(
                     spec.id(),
                     filterPending(specs.keySet()).stream()
@@ -116,7 +118,11 @@ final class ReferenceModel {
             assertThat(refuted || finalStates.containsKey(spec.head()))
                     .as("running build %s is obsolete", id)
                     .isFalse();
-            assertThat(runningPaths.add(List.of(spec.head(), spec.kind(), filterPending(spec.assumesLanded()))))
+            assertThat(spec.kind() == BuildKind.HEDGE
+                            || runningPaths.add(List.of(
+                                    spec.head(),
+                                    spec.kind(),
+                                    filterPending(spec.assumesLanded().listIds(idsBySequence::get)))))
                     .as("running build %s is no duplicate", id)
                     .isTrue();
         }
@@ -131,14 +137,16 @@ final class ReferenceModel {
                 .as("earlier build with this id")
                 .isNull();
         if (spec.kind() != BuildKind.PROBE) {
-            assertThat(Stream.concat(spec.assumesLanded().stream(), spec.assumesNotLanded().stream()))
+            assertThat(Stream.concat(
+                            spec.assumesLanded().listIds(idsBySequence::get).stream(),
+                            spec.assumesNotLanded().listIds(idsBySequence::get).stream()))
                     .containsExactlyInAnyOrderElementsOf(unresolved);
         }
-        assertThat(Stream.concat(spec.assumesLanded().stream(), Stream.of(spec.head()))
+        assertThat(Stream.concat(spec.assumesLanded().listIds(idsBySequence::get).stream(), Stream.of(spec.head()))
                         .map(id -> specs.get(id).parent())
                         .filter(Objects::nonNull))
                 .as("parents of the changes in the tree")
-                .noneMatch(spec.assumesNotLanded()::contains);
+                .noneMatch(spec.assumesNotLanded().listIds(idsBySequence::get)::contains);
         chargedBuilds.add(spec.id());
         runningBuilds.add(spec.id());
         assertThat(chargedBuilds).hasSizeLessThanOrEqualTo(budget);
@@ -179,7 +187,11 @@ final class ReferenceModel {
     private boolean hasAssumedOutcome(ModelBuild build, ChangeId dependency) {
         FinalState state = finalStates.get(dependency);
         return state != null
-                && (state == FinalState.LANDED) == build.spec().assumesLanded().contains(dependency);
+                && (state == FinalState.LANDED)
+                        == build.spec()
+                                .assumesLanded()
+                                .listIds(idsBySequence::get)
+                                .contains(dependency);
     }
 
     private List<ChangeId> filterPending(Collection<ChangeId> ids) {

@@ -56,7 +56,7 @@ class StackTest {
         queue.submitChange("d", "z");
         BuildSpec build = queue.fundPath("d");
 
-        assertThat(build.assumesLanded()).isEqualTo(TestQueue.createIds("c"));
+        assertThat(build.assumesLanded().listIds(queue.getView())).isEqualTo(TestQueue.createIds("c"));
         assertThat(queue.createBuildRequest(build).changes())
                 .map(BuildRequest.TreeChange::id)
                 .isEqualTo(TestQueue.createIds("a", "b", "c", "d"));
@@ -77,7 +77,7 @@ class StackTest {
         queue.submitStackedChange("d", "a", "z");
         BuildSpec probe = queue.fundBuild("d", BuildKind.PROBE);
 
-        assertThat(probe.assumesLanded()).isEqualTo(TestQueue.createIds("a"));
-        assertThat(probe.assumesNotLanded()).isEmpty();
+        assertThat(probe.assumesLanded().listIds(queue.getView())).isEqualTo(TestQueue.createIds("a"));
+        assertThat(probe.assumesNotLanded().listIds(queue.getView())).isEmpty();
     }
 }

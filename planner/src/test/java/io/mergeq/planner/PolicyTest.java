@@ -89,7 +89,7 @@ class PolicyTest {
         queue.runRoundsUntilIdle();
 
         assertThat(queue.getChargedBuilds(BuildState.RUNNING))
-                .extracting(build -> build.getHead() + " on " + build.getSpec().assumesLanded())
+                .extracting(build -> build.getHead() + " on " + build.getIncludedDependencies())
                 .containsExactly(
                         "parent on []",
                         "child on [parent]",

@@ -11,9 +11,8 @@ import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.core.QueueEvent;
-import io.mergeq.core.Transition;
+import io.mergeq.core.queue.SequenceIndex;
 import java.math.BigDecimal;
-import java.util.List;
 
 /**
  * One line of the event log. Its JSON form is flat: {@code time_s}, {@code type} and the fields of the event.
@@ -27,14 +26,8 @@ public record LogEntry(double timeS, LogEvent event) {
             .registerSubtypes(LogEvent.class.getPermittedSubclasses())
             .build();
 
-    public static LogEntry fromQueueEvent(long timeMs, QueueEvent event) {
-        return new LogEntry(timeMs / 1000.0, LogEventMapper.mapEvent(event));
-    }
-
-    public static List<LogEntry> fromTransition(Transition transition) {
-        return transition.events().stream()
-                .map(event -> fromQueueEvent(transition.timeMs(), event))
-                .toList();
+    public static LogEntry fromQueueEvent(long timeMs, QueueEvent event, SequenceIndex index) {
+        return new LogEntry(timeMs / 1000.0, LogEventMapper.mapEvent(event, index));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

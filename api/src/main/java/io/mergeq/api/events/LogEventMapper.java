@@ -11,6 +11,7 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceIndex;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Objects;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates log events from the state machine's events, and from other log events. */
 final class LogEventMapper implements QueueEventVisitor {
+    private final SequenceIndex index;
     private @Nullable LogEvent result;
 
-    private LogEventMapper() {}
+    private LogEventMapper(SequenceIndex index) {
+        this.index = index;
+    }
 
-    static LogEvent mapEvent(QueueEvent event) {
-        LogEventMapper mapper = new LogEventMapper();
+    static LogEvent mapEvent(QueueEvent event, SequenceIndex index) {
+        LogEventMapper mapper = new LogEventMapper(index);
         event.accept(mapper);
         return Objects.requireNonNull(mapper.result);
     }
@@ -37,8 +41,8 @@ final class LogEventMapper implements QueueEventVisitor {
                 build.id().toString(),
                 build.head().value(),
                 ApiJson.formatEnum(build.kind()),
-                mapAll(build.assumesLanded(), ChangeId::value),
-                mapAll(build.assumesNotLanded(), ChangeId::value),
+                mapAll(build.assumesLanded().listIds(index), ChangeId::value),
+                mapAll(build.assumesNotLanded().listIds(index), ChangeId::value),
                 build.session().value(),
                 build.workerName());
     }

@@ -22,6 +22,8 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.SequenceIndex;
 import io.mergeq.core.queue.Verdict;
 import java.io.IOException;
 import java.util.List;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 class LogEntryTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final SequenceIndex SEQUENCE_INDEX = new InMemoryChangeHistory();
     private static final ChangeSpec CHANGE =
             new ChangeSpec(new ChangeId("old-b"), "author", "", List.of("t"), 1, new ChangeId("old-a"));
     private static final WorkerSession SESSION = new WorkerSession(new SessionId("s"), "w", 4, 60_000, true);
@@ -82,7 +85,7 @@ class LogEntryTest {
                         .toList())
                 .contains(MainlineEvent.class.getPermittedSubclasses());
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEntry.fromQueueEvent(1500, event);
+            LogEntry entry = LogEntry.fromQueueEvent(1500, event, SEQUENCE_INDEX);
             assertThat(MAPPER.readValue(MAPPER.writeValueAsString(entry), LogEntry.class))
                     .isEqualTo(entry);
         }
@@ -91,7 +94,7 @@ class LogEntryTest {
     @Test
     void mapsEveryChangeIdAndNothingElse() {
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEntry.fromQueueEvent(0, event);
+            LogEntry entry = LogEntry.fromQueueEvent(0, event, SEQUENCE_INDEX);
             LogEntry renamed = new LogEntry(0, entry.event().mapChangeIds(id -> "new-" + id));
             assertThat(renamed.toJson().toString())
                     .isEqualTo(entry.toJson().toString().replace("old-", "new-old-"));
@@ -101,7 +104,7 @@ class LogEntryTest {
     @Test
     void writesFlatJson() throws IOException {
         assertThat(MAPPER.writeValueAsString(
-                        LogEntry.fromQueueEvent(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD))))
+                        LogEntry.fromQueueEvent(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
                 .isEqualTo("""
                 {"time_s":1800000000.500,"type":"build_funded","build":"b3","head":"old-b","kind":"hedge",\
                 "assumes_landed":["old-a"],"assumes_not_landed":[],"session":"s","worker":"w"}""");

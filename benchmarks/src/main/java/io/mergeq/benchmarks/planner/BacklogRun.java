@@ -50,7 +50,7 @@ final class BacklogRun {
             BuildSpec build = queue.getOldestBuild().getSpec();
             queue.advanceTime(Math.max(0, build.fundedAtMs() + SyntheticQueue.BUILD_DURATION_MS - queue.getNowMs()));
             boolean fails = defectiveChanges.contains(build.head())
-                    || build.assumesLanded().stream().anyMatch(defectiveChanges::contains);
+                    || build.assumesLanded().listIds(queue.getView()).stream().anyMatch(defectiveChanges::contains);
             BuildResult result = fails ? BuildResult.FAILED : BuildResult.PASSED;
             applyCommand("result", SyntheticQueue.createReport(queue.getOldestBuild(), result));
             for (Build charged : List.copyOf(queue.getView().getLedger().getChargedBuilds())) {

@@ -1,6 +1,7 @@
 package io.mergeq.cli.simulation;
 
 import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.TransitionConverter;
 import io.mergeq.cli.ProgressReporter;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
@@ -86,10 +87,11 @@ final class ScenarioRunner {
                 return new ScenarioResult.Run(seed, Oracle.runWorkload(workload), null);
             }
             HistoryChecker checker = checksPromises ? HistoryChecker.forSimulation(workload) : null;
+            TransitionConverter converter = new TransitionConverter();
             Metrics metrics = Simulator.runWorkload(
                     workload,
                     queue -> policy.createPlanner(queue, List.of()),
-                    transition -> observeTransition(transition, workload, checker));
+                    transition -> observeTransition(transition, workload, converter, checker));
             Violation violation = checker == null ? null : checker.finishCheck().violation();
             return violation == null
                     ? new ScenarioResult.Run(seed, metrics, null)
@@ -102,15 +104,19 @@ final class ScenarioRunner {
         }
     }
 
-    private void observeTransition(Transition transition, Workload workload, @Nullable HistoryChecker checker) {
+    private void observeTransition(
+            Transition transition, Workload workload, TransitionConverter converter, @Nullable HistoryChecker checker) {
+        if (eventWriter != null || checker != null) {
+            for (LogEntry entry : converter.convertTransition(transition)) {
+                if (eventWriter != null) {
+                    eventWriter.writeLine(entry.toJson());
+                }
+                if (checker != null) {
+                    checker.checkEntry(entry);
+                }
+            }
+        }
         for (QueueEvent event : transition.events()) {
-            if (eventWriter != null) {
-                eventWriter.writeLine(
-                        LogEntry.fromQueueEvent(transition.timeMs(), event).toJson());
-            }
-            if (checker != null) {
-                checker.checkEntry(LogEntry.fromQueueEvent(transition.timeMs(), event));
-            }
             if (event instanceof QueueEvent.ChangeResolved) {
                 completedWork.add(1.0 / workload.changes().size());
                 reportProgress();

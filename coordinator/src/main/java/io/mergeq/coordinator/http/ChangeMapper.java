@@ -15,6 +15,7 @@ import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceIndex;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +38,7 @@ final class ChangeMapper {
                 change.getAcceptedAtMs(),
                 null,
                 spec.targets().size(),
-                change.getDependencies().size(),
+                change.countDependencies(),
                 change.getRunningBuilds().size());
     }
 
@@ -57,7 +58,7 @@ final class ChangeMapper {
                 0);
     }
 
-    static ChangeDetail toDetail(PendingChange change) {
+    static ChangeDetail toDetail(PendingChange change, SequenceIndex index) {
         ChangeSpec spec = change.getSpec();
         return new ChangeDetail(
                 spec.id().value(),
@@ -77,7 +78,7 @@ final class ChangeMapper {
                         .map(dependency -> dependency.getId().value())
                         .toList(),
                 change.getBuildRecords().stream()
-                        .map(build -> toBuildDetail(build, build.state()))
+                        .map(build -> toBuildDetail(build, build.state(), index))
                         .toList(),
                 null);
     }
@@ -86,7 +87,7 @@ final class ChangeMapper {
      * The history stores the builds as they were at the verdict. One that was cancelling then has finished, with a
      * result that is not stored, unless it is in {@code chargedBuilds}.
      */
-    static ChangeDetail toDetail(ChangeOutcome outcome, Set<BuildId> chargedBuilds) {
+    static ChangeDetail toDetail(ChangeOutcome outcome, Set<BuildId> chargedBuilds, SequenceIndex index) {
         ChangeSpec spec = outcome.spec();
         return new ChangeDetail(
                 spec.id().value(),
@@ -105,20 +106,26 @@ final class ChangeMapper {
                 List.of(),
                 outcome.builds().stream()
                         .map(build -> toBuildDetail(
-                                build, chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED))
+                                build,
+                                chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED,
+                                index))
                         .toList(),
                 toVerdictDetail(outcome.verdict()));
     }
 
-    private static BuildDetail toBuildDetail(BuildRecord build, BuildState state) {
+    private static BuildDetail toBuildDetail(BuildRecord build, BuildState state, SequenceIndex index) {
         BuildSpec spec = build.spec();
         BuildCompletion completion = build.completion();
         return new BuildDetail(
                 spec.id().toString(),
                 spec.kind(),
                 state,
-                spec.assumesLanded().stream().map(ChangeId::value).toList(),
-                spec.assumesNotLanded().stream().map(ChangeId::value).toList(),
+                spec.assumesLanded().listIds(index).stream()
+                        .map(ChangeId::value)
+                        .toList(),
+                spec.assumesNotLanded().listIds(index).stream()
+                        .map(ChangeId::value)
+                        .toList(),
                 spec.workerName(),
                 spec.fundedAtMs(),
                 completion == null ? null : completion.finishedAtMs(),

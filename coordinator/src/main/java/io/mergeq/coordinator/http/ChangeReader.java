@@ -33,11 +33,12 @@ record ChangeReader(QueueService service, boolean hasRepository) {
 
     private ChangeDetail readChangeState(ChangeId id) {
         // A change moves from the queue to the history and never back, so this order of lookups cannot miss it.
-        return service.readState(queue ->
-                        Optional.ofNullable(queue.findUndecidedChange(id)).map(ChangeMapper::toDetail))
+        return service.readState(queue -> Optional.ofNullable(queue.findUndecidedChange(id))
+                        .map(change -> ChangeMapper.toDetail(change, queue)))
                 .join()
                 .or(() -> Optional.ofNullable(service.getHistory().findChange(id))
-                        .map(change -> ChangeMapper.toDetail(change.outcome(), readChargedBuilds(change.outcome()))))
+                        .map(change -> ChangeMapper.toDetail(
+                                change.outcome(), readChargedBuilds(change.outcome()), service.getHistory())))
                 .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, "change " + id + " does not exist"));
     }
 

@@ -73,7 +73,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
         return new ControlPage(
                 page.items().stream()
-                        .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event()))
+                        .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), service.getHistory()))
                         .toList(),
                 page.nextCursor());
     }

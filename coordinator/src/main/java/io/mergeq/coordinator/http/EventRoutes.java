@@ -56,7 +56,7 @@ record EventRoutes(QueueService service) {
             while (entries.size() < eventCount && elementCount < MAX_PAGE_ELEMENT_COUNT) {
                 int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
                 for (LoggedEvent logged : history.readEvents(cursor + entries.size(), readCount)) {
-                    entries.add(LogEntry.fromQueueEvent(logged.timeMs(), logged.event()));
+                    entries.add(LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), history));
                     elementCount += countListElements(logged.event());
                 }
             }

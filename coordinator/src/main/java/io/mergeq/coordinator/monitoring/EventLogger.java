@@ -5,6 +5,7 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.SequenceIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -15,11 +16,11 @@ final class EventLogger {
 
     private EventLogger() {}
 
-    static void logEvent(LoggedEvent logged) {
+    static void logEvent(LoggedEvent logged, SequenceIndex index) {
         Level level = getLevel(logged.event());
         if (LOG.isEnabledForLevel(level)) {
-            ObjectNode fields =
-                    LogEntry.fromQueueEvent(logged.timeMs(), logged.event()).toJson();
+            ObjectNode fields = LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), index)
+                    .toJson();
             fields.remove("time_s");
             LOG.atLevel(level).log("{} {}", fields.remove("type").asText(), fields);
         }

@@ -90,7 +90,7 @@ public final class QueueMonitor implements AutoCloseable {
             for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
                 cursor++;
                 eventMetrics.recordEvent(logged);
-                EventLogger.logEvent(logged);
+                EventLogger.logEvent(logged, service.getHistory());
             }
         }
     }

@@ -66,5 +66,15 @@ final class QueueCopy {
         public void addChange(FinalChange change) {
             // The store has already added it.
         }
+
+        @Override
+        public ChangeId getChangeId(long sequence) {
+            return history.getChangeId(sequence);
+        }
+
+        @Override
+        public void addSequence(long sequence, ChangeId id) {
+            // The store has already added it.
+        }
     }
 }

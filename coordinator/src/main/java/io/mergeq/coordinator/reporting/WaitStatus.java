@@ -47,7 +47,7 @@ record WaitStatus(WaitReason reason, String summary) {
     }
 
     private static WaitStatus classifyBuilds(SlotLedger ledger, PendingChange change) {
-        int dependencyCount = change.getDependencies().size();
+        int dependencyCount = change.countDependencies();
         String dependencies = dependencyCount + " unresolved " + (dependencyCount == 1 ? "dependency" : "dependencies");
         String suffix = dependencyCount == 0 ? "" : " It has " + dependencies + ".";
         int runningCount = change.getRunningBuilds().size();

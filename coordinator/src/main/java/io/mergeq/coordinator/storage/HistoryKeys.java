@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key layout of the history, which is part of the stored format. Except in the id index, a key is a prefix followed
- * by a big-endian number: an event's sequence, or a change's index in resolution order.
+ * by a big-endian number: an event's or a change's sequence, or a change's index in resolution order.
  */
 final class HistoryKeys {
     static final HistoryKeys CHANGES = new HistoryKeys("c");
     static final HistoryKeys EVENTS = new HistoryKeys("e");
     static final HistoryKeys CONTROL_EVENTS = new HistoryKeys("o");
+    static final HistoryKeys CHANGE_IDS_BY_SEQUENCE = new HistoryKeys("q");
 
     private final byte[] prefix;
 

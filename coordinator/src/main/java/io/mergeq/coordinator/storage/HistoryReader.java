@@ -3,6 +3,7 @@ package io.mergeq.coordinator.storage;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.SequenceIndex;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * was reported before it began. Cursors are valid on every replica. Every {@code limit} must be at least 1, and every
  * method may throw {@link StorageException}.
  */
-public interface HistoryReader {
+public interface HistoryReader extends SequenceIndex {
     /** The number of most recent events that can be read. Final changes and control events never expire. */
     long RETAINED_EVENT_COUNT = 20_000_000;
 

@@ -22,6 +22,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     private final KeyValueStore store;
     private final FinalChangeTable changes;
     private final EventTable events;
+    private final SequenceTable sequences;
     private final HistoryBuffer buffer;
     private boolean open = true;
 
@@ -29,6 +30,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         this.store = store;
         this.changes = new FinalChangeTable(store);
         this.events = new EventTable(store, changes, retainedEventCount);
+        this.sequences = new SequenceTable(store);
         this.buffer = new HistoryBuffer(changes, events, bufferCapacity);
     }
 
@@ -44,6 +46,20 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     public void addChange(FinalChange change) {
         try (Access unused = acquireSharedAccess()) {
             buffer.addChange(change);
+        }
+    }
+
+    @Override
+    public ChangeId getChangeId(long sequence) {
+        try (Access unused = acquireSharedAccess()) {
+            return sequences.getChangeId(sequence);
+        }
+    }
+
+    @Override
+    public void addSequence(long sequence, ChangeId id) {
+        try (Access unused = acquireSharedAccess()) {
+            sequences.addSequence(sequence, id);
         }
     }
 
@@ -129,6 +145,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         try (Access unused = acquireAccess(lock.writeLock())) {
             open = false;
             buffer.discardItems();
+            sequences.clearCache();
             store.restoreCheckpoint(files);
             changes.truncateTable(position.finalChangeCount());
             events.truncateTable(position.eventCount());

@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +20,8 @@ class ChangeMapperTest {
         ChangeOutcome outcome =
                 new ChangeOutcome(spec, 0, 0, 1, new Verdict.Landed(BuildId.UNKNOWN, 0, "abc"), List.of());
 
-        VerdictDetail verdict = ChangeMapper.toDetail(outcome, Set.of()).verdict();
+        VerdictDetail verdict = ChangeMapper.toDetail(outcome, Set.of(), new InMemoryChangeHistory())
+                .verdict();
 
         assertThat(verdict.build()).isNull();
         assertThat(verdict.message()).isEqualTo("found on the mainline, commit abc");

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.TransitionConverter;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -16,6 +16,7 @@ import java.util.List;
 /** The committed events satisfy the {@link HistoryChecker}, are the same on every replica, and are not stamped in the future. */
 final class EventLogInvariant implements Invariant {
     private final Observations observed;
+    private final TransitionConverter converter = new TransitionConverter();
     private final HistoryChecker checker = HistoryChecker.forCluster(0.01);
     private final List<LoggedEvent> events = new ArrayList<>();
 
@@ -29,8 +30,8 @@ final class EventLogInvariant implements Invariant {
         verify(errorMs <= 1_000 + observed.nowMs / 20, "the queue's time is %s ms ahead", errorMs);
         for (QueueEvent event : transition.events()) {
             events.add(new LoggedEvent(events.size() + 1L, transition.timeMs(), event));
-            checker.checkEntry(LogEntry.fromQueueEvent(transition.timeMs(), event));
         }
+        converter.convertTransition(transition).forEach(checker::checkEntry);
     }
 
     @Override

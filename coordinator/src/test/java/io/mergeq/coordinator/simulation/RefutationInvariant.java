@@ -2,6 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import io.mergeq.api.events.TransitionConverter;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import io.mergeq.core.ledger.BuildId;
@@ -10,12 +11,17 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 
 /** P5: a refuted build is cancelled in the same transition. Without faults it stops, and a stopped build's slot returns. */
-record RefutationInvariant(Observations observed) implements Invariant {
+record RefutationInvariant(Observations observed, TransitionConverter sequenceIndex) implements Invariant {
     /** Covers an election, a worker's failover and a build's cancel delay. */
     private static final long TIMEOUT_MS = 15_000;
 
+    RefutationInvariant(Observations observed) {
+        this(observed, new TransitionConverter());
+    }
+
     @Override
     public void checkTransition(Transition transition) {
+        sequenceIndex.convertTransition(transition);
         for (BuildId id : observed.chargedBuilds) {
             verify(
                     observed.cancelTimesMs.containsKey(id) || !isRefuted(observed.fundedBuilds.get(id)),
@@ -43,8 +49,8 @@ record RefutationInvariant(Observations observed) implements Invariant {
 
     private boolean isRefuted(BuildSpec build) {
         return build.kind() != BuildKind.PROBE
-                && (build.assumesNotLanded().stream().anyMatch(observed.mainline::contains)
-                        || build.assumesLanded().stream()
+                && (build.assumesNotLanded().listIds(sequenceIndex).stream().anyMatch(observed.mainline::contains)
+                        || build.assumesLanded().listIds(sequenceIndex).stream()
                                 .anyMatch(id -> observed.verdicts.containsKey(id) && !observed.mainline.contains(id)));
     }
 }

@@ -4,10 +4,12 @@ package io.mergeq.core.ledger;
 public enum BuildKind {
     /** The build of one path. At most one runs per path. */
     SPECULATIVE,
-    /** A second build of a running path, against flakes. At most one runs per path. */
+    /** A further build of a running path, against flakes. At most {@link #MAX_HEDGES} run per path. */
     HEDGE,
-    /** The head and its stack ancestors on the mainline alone. It gives evidence and never lands a change. */
+    /** The head, its stack ancestors and any subset of its other dependencies. It gives evidence and never lands a change. */
     PROBE,
     /** The mainline alone, after a direct push. The state machine funds it, and its head is no pending change. */
-    MAINLINE_CHECK
+    MAINLINE_CHECK;
+
+    public static final int MAX_HEDGES = 4;
 }

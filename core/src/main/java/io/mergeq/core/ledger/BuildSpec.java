@@ -1,6 +1,7 @@
 package io.mergeq.core.ledger;
 
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +19,13 @@ public record BuildSpec(
         ChangeId head,
         BuildKind kind,
         int ordinal,
-        List<ChangeId> assumesLanded,
-        List<ChangeId> assumesNotLanded,
+        ChangeList assumesLanded,
+        ChangeList assumesNotLanded,
         long mainlineLength,
         SessionId session,
         String workerName,
         long fundedAtMs,
         @Nullable String mainlineCommit) {
-    public BuildSpec {
-        assumesLanded = List.copyOf(assumesLanded);
-        assumesNotLanded = List.copyOf(assumesNotLanded);
-    }
 
     /** Creates a build of a queue without a repository. */
     public BuildSpec(
@@ -47,8 +44,8 @@ public record BuildSpec(
                 head,
                 kind,
                 ordinal,
-                assumesLanded,
-                assumesNotLanded,
+                new ChangeList.Ids(assumesLanded),
+                new ChangeList.Ids(assumesNotLanded),
                 mainlineLength,
                 session,
                 workerName,

@@ -2,13 +2,26 @@ package io.mergeq.core.queue;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A history on the heap, for simulations and tests. */
 public final class InMemoryChangeHistory implements ChangeHistory {
     private final Map<ChangeId, FinalChange> changes = new LinkedHashMap<>();
+    private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
+
+    @Override
+    public ChangeId getChangeId(long sequence) {
+        return Objects.requireNonNull(idsBySequence.get(sequence));
+    }
+
+    @Override
+    public void addSequence(long sequence, ChangeId id) {
+        idsBySequence.put(sequence, id);
+    }
 
     @Override
     public @Nullable FinalChange findChange(ChangeId id) {

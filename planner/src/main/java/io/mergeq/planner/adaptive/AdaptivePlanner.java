@@ -48,7 +48,7 @@ public final class AdaptivePlanner implements Planner {
     private final FailurePriors priors = new FailurePriors();
     private final DurationPrior durations = new DurationPrior();
     private final LatencyWindow latencies = new LatencyWindow();
-    private final OutcomeModel model = new OutcomeModel(priors);
+    private final OutcomeModel model;
     private final DelayCostModel costs;
     private final ValueAllocator allocator = new ValueAllocator();
     private final FailureAdvisor failures = new FailureAdvisor();
@@ -66,6 +66,7 @@ public final class AdaptivePlanner implements Planner {
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         this.queue = queue;
+        this.model = new OutcomeModel(priors, queue);
         this.costs = new DelayCostModel(queue, durations, latencies);
         this.roundTimeMs = queue.getTimeMs();
         recentOutcomes.forEach(this::learnOutcome);

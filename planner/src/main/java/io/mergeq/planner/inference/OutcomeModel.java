@@ -5,6 +5,7 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.SequenceIndex;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,13 +56,15 @@ public final class OutcomeModel {
     private static final double MIN_GROUP_SHARE = 0.1;
 
     private final FailurePriors priors;
+    private final SequenceIndex sequenceIndex;
     private final Map<ChangeId, ChangeBelief> beliefs = new HashMap<>();
     private final TargetIndex targetIndex = new TargetIndex();
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
     private final Deque<FailureGroup> staleGroups = new ArrayDeque<>();
     private int solveCountSinceEvidence;
 
-    public OutcomeModel(FailurePriors priors) {
+    public OutcomeModel(FailurePriors priors, SequenceIndex sequenceIndex) {
+        this.sequenceIndex = sequenceIndex;
         this.priors = priors;
     }
 
@@ -214,7 +217,7 @@ public final class OutcomeModel {
     private BuildTree createTree(BuildSpec build) {
         List<ChangeBelief> dependencies = new ArrayList<>(build.assumesLanded().size());
         Set<ChangeId> resolvedIds = new HashSet<>();
-        for (ChangeId id : build.assumesLanded()) {
+        for (ChangeId id : build.assumesLanded().listIds(sequenceIndex)) {
             ChangeBelief dependency = beliefs.get(id);
             if (dependency != null) {
                 dependencies.add(dependency);

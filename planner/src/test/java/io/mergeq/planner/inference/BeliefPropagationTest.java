@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import io.mergeq.planner.prior.FailurePriors;
@@ -25,7 +26,7 @@ class BeliefPropagationTest {
     void stepwiseUpdateCompletesOnArbitraryEvidence(RepetitionInfo repetition) {
         Random random = new Random(repetition.getCurrentRepetition());
         PlannedQueue queue = new PlannedQueue(Policy.NO_SPECULATION, 1);
-        OutcomeModel model = new OutcomeModel(new FailurePriors());
+        OutcomeModel model = new OutcomeModel(new FailurePriors(), new InMemoryChangeHistory());
         int buildId = 0;
         for (int index = 0; index < CHANGE_COUNT; index++) {
             queue.submitChange("c" + index, "t");

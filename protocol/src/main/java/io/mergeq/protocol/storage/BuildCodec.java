@@ -1,5 +1,6 @@
 package io.mergeq.protocol.storage;
 
+import com.google.protobuf.ByteString;
 import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -12,7 +13,9 @@ import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.SequenceSet;
 import java.util.List;
 
 /** Converts builds and worker sessions to and from Protobuf messages. */
@@ -52,8 +55,10 @@ public final class BuildCodec {
                 .setHead(spec.head().value())
                 .setKind(EnumCodec.convertEnum(spec.kind(), TypesProto.BuildKind.class))
                 .setOrdinal(spec.ordinal())
-                .addAllAssumesLanded(ChangeCodec.encodeIds(spec.assumesLanded()))
-                .addAllAssumesNotLanded(ChangeCodec.encodeIds(spec.assumesNotLanded()))
+                .addAllAssumesLanded(encodeIds(spec.assumesLanded()))
+                .addAllAssumesLandedSequences(encodeSequences(spec.assumesLanded()))
+                .addAllAssumesNotLanded(encodeIds(spec.assumesNotLanded()))
+                .addAllAssumesNotLandedSequences(encodeSequences(spec.assumesNotLanded()))
                 .setMainlineLength(spec.mainlineLength())
                 .setSession(spec.session().value())
                 .setWorkerName(spec.workerName())
@@ -70,8 +75,8 @@ public final class BuildCodec {
                 new ChangeId(message.getHead()),
                 EnumCodec.convertEnum(message.getKind(), BuildKind.class),
                 message.getOrdinal(),
-                ChangeCodec.decodeIds(message.getAssumesLandedList()),
-                ChangeCodec.decodeIds(message.getAssumesNotLandedList()),
+                decodeChanges(message.getAssumesLandedList(), message.getAssumesLandedSequencesList()),
+                decodeChanges(message.getAssumesNotLandedList(), message.getAssumesNotLandedSequencesList()),
                 message.getMainlineLength(),
                 new SessionId(message.getSession()),
                 message.getWorkerName(),
@@ -134,5 +139,25 @@ public final class BuildCodec {
     private static BuildCompletion decodeCompletion(TypesProto.BuildCompletion message) {
         return new BuildCompletion(
                 decodeReport(message.getReport()), message.getFinishedAtMs(), message.getAttributable());
+    }
+
+    private static List<String> encodeIds(ChangeList changes) {
+        return changes instanceof ChangeList.Ids list ? ChangeCodec.encodeIds(list.ids()) : List.of();
+    }
+
+    private static List<ByteString> encodeSequences(ChangeList changes) {
+        return changes instanceof ChangeList.Sequences list
+                ? list.segments().stream()
+                        .map(segment -> ByteString.copyFrom(segment.toBytes()))
+                        .toList()
+                : List.of();
+    }
+
+    private static ChangeList decodeChanges(List<String> ids, List<ByteString> segments) {
+        return segments.isEmpty()
+                ? new ChangeList.Ids(ChangeCodec.decodeIds(ids))
+                : new ChangeList.Sequences(segments.stream()
+                        .map(bytes -> SequenceSet.fromBytes(bytes.asReadOnlyByteBuffer()))
+                        .toList());
     }
 }

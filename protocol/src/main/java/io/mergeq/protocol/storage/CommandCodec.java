@@ -38,7 +38,8 @@ public final class CommandCodec {
                 yield new Command.FundBuild(
                         new ChangeId(fund.getHead()),
                         EnumCodec.convertEnum(fund.getKind(), BuildKind.class),
-                        ChangeCodec.decodeIds(fund.getAssumesNotLandedList()));
+                        ChangeCodec.decodeIds(fund.getAssumesNotLandedList()),
+                        ChangeCodec.decodeIds(fund.getIncludedDependenciesList()));
             }
             case PREEMPT_BUILD ->
                 new Command.PreemptBuild(new BuildId(message.getPreemptBuild().getBuildId()));
@@ -156,7 +157,8 @@ public final class CommandCodec {
             message.getFundBuildBuilder()
                     .setHead(fund.head().value())
                     .setKind(EnumCodec.convertEnum(fund.kind(), TypesProto.BuildKind.class))
-                    .addAllAssumesNotLanded(ChangeCodec.encodeIds(fund.assumesNotLanded()));
+                    .addAllAssumesNotLanded(ChangeCodec.encodeIds(fund.assumesNotLanded()))
+                    .addAllIncludedDependencies(ChangeCodec.encodeIds(fund.includedDependencies()));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.ChangeSpec;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -35,7 +36,10 @@ final class RandomValues {
                     : elements.distinct().collect(Collectors.toMap(key -> key, key -> generateObject(arguments[1])));
         }
         Class<?> valueClass = (Class<?>) type;
-        if (valueClass.isEnum()) {
+        if (valueClass == ChangeList.Sequences.class) {
+            return ChangeList.ofSequences(
+                    random.longs(random.nextInt(6), 0, 200_000).distinct().toArray());
+        } else if (valueClass.isEnum()) {
             return chooseElement(Arrays.asList(valueClass.getEnumConstants()));
         } else if (valueClass.isSealed()) {
             return generateObject(chooseElement(Arrays.asList(valueClass.getPermittedSubclasses())));

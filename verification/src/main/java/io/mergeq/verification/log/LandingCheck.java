@@ -54,7 +54,7 @@ final class LandingCheck implements PromiseCheck {
                     parent = parent.parent) {
                 ancestors.add(parent);
             }
-            requireTrue(build.included.equals(ancestors), "probe %s must include exactly its pending ancestors", build);
+            requireTrue(build.included.containsAll(ancestors), "probe %s must include its pending ancestors", build);
         }
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.verification.log;
 import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import java.util.HashSet;
 import java.util.List;
@@ -35,10 +36,14 @@ final class SlotCheck implements PromiseCheck {
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        for (LoggedBuild other : build.head.runningBuilds) {
-            requireTrue(
-                    other.kind != build.kind || !haveSamePath(build, other), "build %s duplicates %s", build, other);
-        }
+        List<LoggedBuild> others = build.head.runningBuilds.stream()
+                .filter(other -> other.kind == build.kind && haveSamePath(build, other))
+                .toList();
+        requireTrue(
+                others.size() < (build.kind == BuildKind.HEDGE ? BuildKind.MAX_HEDGES : 1),
+                "build %s duplicates %s",
+                build,
+                others);
     }
 
     @Override

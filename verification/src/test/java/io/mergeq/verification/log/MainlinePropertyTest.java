@@ -2,7 +2,7 @@ package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.TransitionConverter;
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueStateMachine;
@@ -31,6 +31,7 @@ class MainlinePropertyTest {
     private final InMemoryChangeHistory replicaHistory = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
     private final QueueView queue = machine.getView();
+    private final TransitionConverter converter = new TransitionConverter();
     private final HistoryChecker checker = HistoryChecker.forCluster(0);
     private final Map<BuildId, BuildRequest> requestsAtFunding = new HashMap<>();
     private QueueStateMachine replica = new QueueStateMachine(replicaHistory);
@@ -74,7 +75,7 @@ class MainlinePropertyTest {
         replica = QueueStateMachine.restoreSnapshot(replica.createSnapshot(), replicaHistory);
         Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
         assertThat(replica.applyCommand(transition.timeMs(), command)).isEqualTo(transition);
-        LogEntry.fromTransition(transition).forEach(checker::checkEntry);
+        converter.convertTransition(transition).forEach(checker::checkEntry);
         for (Build build : replica.getView().getLedger().getChargedBuilds()) {
             if (build.getRecord().state() == BuildState.RUNNING) {
                 BuildRequest request = replica.createBuildRequest(build);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.TransitionConverter;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.Command;
@@ -156,9 +157,10 @@ class SimulatorTest {
     }
 
     private static Metrics runPolicy(Workload workload, Policy policy, List<LogEntry> log) {
+        TransitionConverter converter = new TransitionConverter();
         return Simulator.runWorkload(
                 workload,
                 queue -> policy.createPlanner(queue, List.of()),
-                transition -> log.addAll(LogEntry.fromTransition(transition)));
+                transition -> log.addAll(converter.convertTransition(transition)));
     }
 }

@@ -1,0 +1,35 @@
+package io.mergeq.api.events;
+
+import io.mergeq.core.MainlineEvent;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Transition;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.SequenceIndex;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Converts a queue's transitions to log entries without access to its history. It must receive every transition in order. */
+public final class TransitionConverter implements SequenceIndex {
+    private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
+
+    public List<LogEntry> convertTransition(Transition transition) {
+        List<LogEntry> entries = new ArrayList<>();
+        for (QueueEvent event : transition.events()) {
+            if (event instanceof QueueEvent.ChangeAccepted accepted) {
+                idsBySequence.put(accepted.sequence(), accepted.spec().id());
+            } else if (event instanceof MainlineEvent.ChangeReleased released) {
+                idsBySequence.put(released.sequence(), released.change());
+            }
+            entries.add(LogEntry.fromQueueEvent(transition.timeMs(), event, this));
+        }
+        return entries;
+    }
+
+    @Override
+    public ChangeId getChangeId(long sequence) {
+        return Objects.requireNonNull(idsBySequence.get(sequence));
+    }
+}
