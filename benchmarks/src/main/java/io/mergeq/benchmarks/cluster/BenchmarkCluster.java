@@ -42,13 +42,17 @@ final class BenchmarkCluster implements Closeable {
         return directory;
     }
 
+    ClientConfig loadClientConfig() {
+        return ClientConfig.load(directory.resolve("client.yaml"));
+    }
+
     /** Returns one client for each coordinator, which uses no other. */
     List<QueueClient> createClients() {
         return createClients(QueueClient.DEFAULT_RETRY_TIMEOUT);
     }
 
     List<QueueClient> createClients(Duration retryTimeout) {
-        ClientConfig config = ClientConfig.load(directory.resolve("client.yaml"));
+        ClientConfig config = loadClientConfig();
         return config.urls().stream()
                 .map(url -> new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), retryTimeout))
                 .toList();
