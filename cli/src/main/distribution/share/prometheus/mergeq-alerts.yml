@@ -1,0 +1,48 @@
+# Alert rules for mergeq. Each Prometheus job is one cluster.
+# A coordinator without a quorum keeps its last sample of the queue, so rules about the queue use only ready ones.
+groups:
+  - name: mergeq
+    rules:
+      - alert: MergeqQuorumLost
+        # The second operand covers coordinators that cannot be scraped, if the job's name starts with "mergeq".
+        expr: (max by (job) (mergeq_ready) or 0 * max by (job) (up{job=~"mergeq.*"})) == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: No coordinator is ready, so nothing lands. Start a majority of the coordinators.
+
+      - alert: MergeqQueueStalled
+        expr: |
+          max by (job) (mergeq_oldest_pending_age_seconds and mergeq_ready == 1) > 3600
+          and max by (job) (increase(mergeq_final_changes_total{state="landed"}[30m])) == 0
+          and max by (job) (mergeq_landing_paused and mergeq_ready == 1) == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: A change has waited for an hour, and nothing has landed for 30 minutes. See 'mergeq status'.
+
+      - alert: MergeqMainlineBroken
+        expr: max by (job) (mergeq_mainline_broken and mergeq_ready == 1) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: The mainline fails to build. See 'mergeq status', then submit or push a fix.
+
+      - alert: MergeqWorkerQuarantined
+        expr: max by (job) (mergeq_workers_quarantined and mergeq_ready == 1) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: A worker fails builds that pass on other workers. See 'mergeq workers'.
+
+      - alert: MergeqPlannerLagging
+        expr: max by (job) (mergeq_planner_lag_seconds and mergeq_leader == 1) > 10
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The planner is more than 10 s behind the queue, so builds start late. Check the leader's CPU and heap.

@@ -1,0 +1,94 @@
+# Input of `promtool test rules`. In each test, the jobs without an expected alert must stay silent.
+rule_files:
+  - ../../../main/distribution/share/prometheus/mergeq-alerts.yml
+tests:
+  - name: quorum
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_ready{job="mergeq-minority", instance="a"}', values: 0+0x40 }
+      - { series: 'up{job="mergeq-down", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-majority", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-majority", instance="b"}', values: 0+0x40 }
+      - { series: 'up{job="mergeq-majority", instance="c"}', values: 0+0x40 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: MergeqQuorumLost
+        exp_alerts:
+          - exp_labels: { job: mergeq-minority, severity: critical }
+            exp_annotations:
+              summary: No coordinator is ready, so nothing lands. Start a majority of the coordinators.
+          - exp_labels: { job: mergeq-down, severity: critical }
+            exp_annotations:
+              summary: No coordinator is ready, so nothing lands. Start a majority of the coordinators.
+
+  - name: stall
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_ready{job="mergeq-stalled", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_oldest_pending_age_seconds{job="mergeq-stalled", instance="a"}', values: 3600+60x40 }
+      - { series: 'mergeq_final_changes_total{job="mergeq-stalled", instance="a", state="landed"}', values: 1+0x40 }
+      - { series: 'mergeq_landing_paused{job="mergeq-stalled", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-paused", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_oldest_pending_age_seconds{job="mergeq-paused", instance="a"}', values: 3600+60x40 }
+      - { series: 'mergeq_final_changes_total{job="mergeq-paused", instance="a", state="landed"}', values: 1+0x40 }
+      - { series: 'mergeq_landing_paused{job="mergeq-paused", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-landing", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_oldest_pending_age_seconds{job="mergeq-landing", instance="a"}', values: 3600+60x40 }
+      - { series: 'mergeq_final_changes_total{job="mergeq-landing", instance="a", state="landed"}', values: 1+1x40 }
+      - { series: 'mergeq_landing_paused{job="mergeq-landing", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-idle", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_oldest_pending_age_seconds{job="mergeq-idle", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_final_changes_total{job="mergeq-idle", instance="a", state="landed"}', values: 1+0x40 }
+      - { series: 'mergeq_landing_paused{job="mergeq-idle", instance="a"}', values: 0+0x40 }
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: MergeqQueueStalled
+        exp_alerts:
+          - exp_labels: { job: mergeq-stalled, severity: critical }
+            exp_annotations:
+              summary: A change has waited for an hour, and nothing has landed for 30 minutes. See 'mergeq status'.
+
+  - name: mainline
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_ready{job="mergeq-broken", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_mainline_broken{job="mergeq-broken", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-stale", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_mainline_broken{job="mergeq-stale", instance="a"}', values: 1+0x40 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: MergeqMainlineBroken
+        exp_alerts:
+          - exp_labels: { job: mergeq-broken, severity: critical }
+            exp_annotations:
+              summary: The mainline fails to build. See 'mergeq status', then submit or push a fix.
+
+  - name: quarantine
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_ready{job="mergeq-quarantined", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_workers_quarantined{job="mergeq-quarantined", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_ready{job="mergeq-healthy", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_workers_quarantined{job="mergeq-healthy", instance="a"}', values: 0+0x40 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: MergeqWorkerQuarantined
+        exp_alerts:
+          - exp_labels: { job: mergeq-quarantined, severity: warning }
+            exp_annotations:
+              summary: A worker fails builds that pass on other workers. See 'mergeq workers'.
+
+  - name: planner
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_leader{job="mergeq-leader", instance="a"}', values: 1+0x40 }
+      - { series: 'mergeq_planner_lag_seconds{job="mergeq-leader", instance="a"}', values: 11+0x40 }
+      - { series: 'mergeq_leader{job="mergeq-follower", instance="a"}', values: 0+0x40 }
+      - { series: 'mergeq_planner_lag_seconds{job="mergeq-follower", instance="a"}', values: 11+0x40 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqPlannerLagging
+        exp_alerts:
+          - exp_labels: { job: mergeq-leader, severity: warning }
+            exp_annotations:
+              summary: The planner is more than 10 s behind the queue, so builds start late. Check the leader's CPU and heap.
