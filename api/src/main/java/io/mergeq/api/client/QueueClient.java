@@ -16,6 +16,8 @@ import io.mergeq.api.EventPage;
 import io.mergeq.api.NodeStatus;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.SessionToken;
+import io.mergeq.api.SignInCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.TextChecks;
@@ -134,6 +136,15 @@ public final class QueueClient {
                         .withParameter("limit", limit)
                         .withServerWait(wait),
                 EventPage.class);
+    }
+
+    /** Creates the code of a link that signs this client's user in to the web page. */
+    public SignInCode createSignInCode() {
+        return transport.sendRequest(ApiRequest.createPost("/v1/sign-in-codes", Map.of()), SignInCode.class);
+    }
+
+    public SessionToken redeemSignInCode(SignInCode code) {
+        return transport.sendRequest(ApiRequest.createPost("/auth/redeem", code), SessionToken.class);
     }
 
     public ClusterStatus getClusterStatus() {

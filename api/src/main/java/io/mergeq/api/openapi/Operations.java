@@ -23,6 +23,9 @@ import io.mergeq.api.NodeStatus;
 import io.mergeq.api.PauseRequest;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.SessionToken;
+import io.mergeq.api.SignInCode;
+import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.UrgencyRequest;
@@ -96,6 +99,21 @@ final class Operations {
                     createQuery("state", ChangeState.class, "Only changes in this state"),
                     createQuery("offset", int.class, "The number of matches to skip"),
                     LIMIT),
+            createPost(
+                    "/v1/sessions", "createSession", "Exchange a token for one that expires", null, SessionToken.class),
+            createPost(
+                    "/v1/sign-in-codes",
+                    "createSignInCode",
+                    "Create the single-use code of a sign-in link",
+                    null,
+                    SignInCode.class),
+            createPost(
+                    "/auth/redeem",
+                    "redeemSignInCode",
+                    "Exchange a sign-in code for a session",
+                    SignInCode.class,
+                    SessionToken.class),
+            createGet("/auth/methods", "listSignInMethods", "List the sign-in providers", SignInMethods.class),
             createGet("/v1/user", "getUser", "Identify the token's user", UserDetail.class),
             createGet("/v1/coordinators", "listCoordinators", "Read every coordinator's status", CoordinatorList.class),
             createGet("/v1/cluster", "getCluster", "List the workers", ClusterStatus.class),

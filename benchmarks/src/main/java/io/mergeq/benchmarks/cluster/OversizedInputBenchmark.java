@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,16 +53,24 @@ public final class OversizedInputBenchmark implements Callable<Integer> {
     private static List<Input> listInputs() {
         String change = "{'id':'a','simulation':{'duration_s':1},'targets':[%s'x']}";
         String largeChange = change.formatted("'x',".repeat(1_100));
-        String fields = IntStream.range(0, BODY_BYTES / 12).mapToObj(index -> "'" + index + "':0").collect(Collectors.joining(","));
+        String fields = IntStream.range(0, BODY_BYTES / 12)
+                .mapToObj(index -> "'" + index + "':0")
+                .collect(Collectors.joining(","));
         return List.of(
                 new Input("targets", "/v1/changes", change.formatted(fillBody("'x',"))),
-                new Input("body size", "/v1/changes", change.formatted(fillBody(" ").repeat(2))),
+                new Input(
+                        "body size",
+                        "/v1/changes",
+                        change.formatted(fillBody(" ").repeat(2))),
                 new Input("target length", "/v1/changes", change.formatted("'" + fillBody("x") + "',")),
                 new Input("nesting", "/v1/changes", "{'id':" + fillBody("[")),
                 new Input("fields", "/v1/changes", "{" + fields + "}"),
                 new Input("defects", "/v1/changes", "{'simulation':{'defects':[" + fillBody("{},") + "{}]}}"),
                 new Input("batch size", "/v1/change-batches", "{'changes':[" + fillBody("{},") + "{}]}"),
-                new Input("last id of a batch", "/v1/change-batches", "{'changes':[" + fillBody(largeChange + ",") + "{'id':'" + "x".repeat(201) + "'}]}"));
+                new Input(
+                        "last id of a batch",
+                        "/v1/change-batches",
+                        "{'changes':[" + fillBody(largeChange + ",") + "{'id':'" + "x".repeat(201) + "'}]}"));
     }
 
     private static String fillBody(String element) {
@@ -71,7 +78,8 @@ public final class OversizedInputBenchmark implements Callable<Integer> {
     }
 
     private String sendRequests(ClientConfig config, Input input) {
-        HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         HttpRequest request = HttpRequest.newBuilder(config.urls().get(0).resolve(input.path()))
                 .header("Authorization", "Bearer " + config.token().value())
                 .timeout(Duration.ofSeconds(30))
@@ -79,14 +87,16 @@ public final class OversizedInputBenchmark implements Callable<Integer> {
                 .build();
         Latencies latencies = new Latencies();
         long startNanos = System.nanoTime();
-        List<CompletableFuture<String>> statuses = Stream.generate(() -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        List<CompletableFuture<String>> statuses = Stream.generate(() -> client.sendAsync(
+                                request, HttpResponse.BodyHandlers.discarding())
                         .handle((response, failure) -> {
                             latencies.addSample((System.nanoTime() - startNanos) / 1e6);
                             return failure == null ? Integer.toString(response.statusCode()) : "no response";
                         }))
                 .limit(requestCount)
                 .toList();
-        Map<String, Long> statusCounts = statuses.stream().collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting()));
+        Map<String, Long> statusCounts =
+                statuses.stream().collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting()));
         return latencies + ", statuses " + statusCounts;
     }
 }

@@ -6,6 +6,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.benchmarks.cluster.ReaderLoad.Read;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.replay.RequestSchedule;
 import java.io.IOException;
@@ -17,8 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
-
-import io.mergeq.benchmarks.cluster.ReaderLoad.Read;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +44,10 @@ public final class ReaderBenchmark implements Callable<Integer> {
     @Option(names = "--pending", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int pendingCount = 10_000;
 
-    @Option(names = "--targets", paramLabel = "N", description = "Each change has up to 3 of N Zipf-distributed targets. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--targets",
+            paramLabel = "N",
+            description = "Each change has up to 3 of N Zipf-distributed targets. Default: ${DEFAULT-VALUE}.")
     private int targetCount = 5_000;
 
     @Option(names = "--pages", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -54,10 +56,16 @@ public final class ReaderBenchmark implements Callable<Integer> {
     @Option(names = "--waiting-clients", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     private int waitingCount = 4_000;
 
-    @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured time of each phase. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Unmeasured time of each phase. Default: ${DEFAULT-VALUE}.")
     private int warmupS = 15;
 
-    @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time of each phase. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Measured time of each phase. Default: ${DEFAULT-VALUE}.")
     private int durationS = 30;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -74,7 +82,8 @@ public final class ReaderBenchmark implements Callable<Integer> {
             QueueClient loader = cluster.createClients(Duration.ofMinutes(2)).get(0);
             submitBatches(loader, LANDED_COUNT, index -> createShortChange());
             loader.getChange("short-" + (LANDED_COUNT - 1), Duration.ofMillis(ApiLimits.MAX_WAIT_MS));
-            submitBatches(loader, pendingCount, index -> createRequest(getPendingId(index), drawTargets(), LONG_BUILD_S));
+            submitBatches(
+                    loader, pendingCount, index -> createRequest(getPendingId(index), drawTargets(), LONG_BUILD_S));
 
             List<QueueClient> clients = cluster.createClients(Duration.ZERO);
             measureSubmissions(clients, warmupS);
@@ -103,7 +112,8 @@ public final class ReaderBenchmark implements Callable<Integer> {
     }
 
     private static void submitBatches(QueueClient client, int count, IntFunction<SubmitRequest> factory) {
-        for (List<SubmitRequest> batch : Lists.partition(IntStream.range(0, count).mapToObj(factory).toList(), BATCH_SIZE)) {
+        for (List<SubmitRequest> batch :
+                Lists.partition(IntStream.range(0, count).mapToObj(factory).toList(), BATCH_SIZE)) {
             Verify.verify(client.submitChanges(batch).results().stream().allMatch(result -> result.error() == null));
         }
     }
@@ -112,11 +122,18 @@ public final class ReaderBenchmark implements Callable<Integer> {
         int percentile = random.nextInt(100);
         if (percentile < 60) {
             String query = percentile < 15 ? "&query=" + drawAuthor() : "";
-            return List.of(QUEUE, new Read("/v1/statistics", "contended_targets"), new Read("/v1/change-search?limit=25" + query, "match_count"));
+            return List.of(
+                    QUEUE,
+                    new Read("/v1/statistics", "contended_targets"),
+                    new Read("/v1/change-search?limit=25" + query, "match_count"));
         } else if (percentile < 95) {
             return List.of(QUEUE, Read.ofExplanation(drawPendingId(), ""));
         }
-        return List.of(QUEUE, new Read("/v1/coordinators", "leader"), new Read("/v1/cluster", "slot_count"), new Read("/v1/controls?limit=20", "events"));
+        return List.of(
+                QUEUE,
+                new Read("/v1/coordinators", "leader"),
+                new Read("/v1/cluster", "slot_count"),
+                new Read("/v1/controls?limit=20", "events"));
     }
 
     private SubmitRequest createShortChange() {
@@ -125,11 +142,20 @@ public final class ReaderBenchmark implements Callable<Integer> {
     }
 
     private SubmitRequest createRequest(String id, List<String> targets, double durationS) {
-        return new SubmitRequest(id, drawAuthor(), "Update " + targets.get(0), targets, 10, null, SimulationSpec.of(durationS, 0, List.of()));
+        return new SubmitRequest(
+                id,
+                drawAuthor(),
+                "Update " + targets.get(0),
+                targets,
+                10,
+                null,
+                SimulationSpec.of(durationS, 0, List.of()));
     }
 
     private List<String> drawTargets() {
-        return random.doubles(random.nextInt(1, 4)).mapToObj(exponent -> "//service:" + (int) Math.pow(targetCount, exponent)).toList();
+        return random.doubles(random.nextInt(1, 4))
+                .mapToObj(exponent -> "//service:" + (int) Math.pow(targetCount, exponent))
+                .toList();
     }
 
     private String drawAuthor() {

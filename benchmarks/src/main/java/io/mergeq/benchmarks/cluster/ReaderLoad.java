@@ -1,5 +1,7 @@
 package io.mergeq.benchmarks.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Verify;
 import io.mergeq.config.ClientConfig;
 import java.io.ByteArrayInputStream;
@@ -19,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Sends the requests of open web pages and of {@code submit --wait} clients, at their intervals, and checks the responses. */
 final class ReaderLoad implements AutoCloseable {
@@ -41,8 +42,12 @@ final class ReaderLoad implements AutoCloseable {
 
     private final ClientConfig config;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(2);
-    private final List<HttpClient> clients = Stream.generate(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build())
-            .limit(HTTP_CLIENT_COUNT).toList();
+    private final List<HttpClient> clients = Stream.generate(() -> HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .executor(Runnable::run)
+                    .build())
+            .limit(HTTP_CLIENT_COUNT)
+            .toList();
     private final SplittableRandom random = new SplittableRandom(1);
     private volatile boolean recording;
     private int readerCount;
@@ -65,7 +70,9 @@ final class ReaderLoad implements AutoCloseable {
 
     void addWaitingClient(String id) {
         int index = readerCount++;
-        scheduleTask(random.nextLong(POLL_WAIT_MS), () -> pollChange(index, Read.ofExplanation(id, "?wait_ms=" + POLL_WAIT_MS)));
+        scheduleTask(
+                random.nextLong(POLL_WAIT_MS),
+                () -> pollChange(index, Read.ofExplanation(id, "?wait_ms=" + POLL_WAIT_MS)));
     }
 
     void startRecording() {
@@ -80,7 +87,9 @@ final class ReaderLoad implements AutoCloseable {
 
     private void refreshPage(int index, List<Read> reads, long dataTimeMs) {
         long startMs = getTimeMs();
-        var unused = CompletableFuture.allOf(reads.stream().map(read -> sendRead(index, read, "gzip")).toArray(CompletableFuture<?>[]::new))
+        var unused = CompletableFuture.allOf(reads.stream()
+                        .map(read -> sendRead(index, read, "gzip"))
+                        .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((result, failure) -> {
                     if (recording) {
                         pageAges.addSample((double) (getTimeMs() - dataTimeMs));
@@ -102,14 +111,16 @@ final class ReaderLoad implements AutoCloseable {
     }
 
     private CompletableFuture<Void> sendRead(int index, Read read, String encoding) {
-        HttpRequest request = HttpRequest.newBuilder(config.urls().get(index % config.urls().size()).resolve(read.path()))
+        HttpRequest request = HttpRequest.newBuilder(
+                        config.urls().get(index % config.urls().size()).resolve(read.path()))
                 .header("Authorization", "Bearer " + config.token().value())
                 .header("Accept-Encoding", encoding)
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         return clients.get(index % clients.size())
                 .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                .thenAccept(response -> Verify.verify(response.statusCode() == 200 && decodeBody(response).contains(read.expectedText())))
+                .thenAccept(response -> Verify.verify(
+                        response.statusCode() == 200 && decodeBody(response).contains(read.expectedText())))
                 .whenComplete((result, failure) -> {
                     if (recording) {
                         (failure == null ? responseCount : failureCount).increment();

@@ -3,49 +3,60 @@ package io.mergeq.coordinator.http;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
+import io.javalin.http.Header;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BuildLog;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.TextChecks;
 import io.mergeq.config.Role;
-import io.mergeq.config.User;
+import io.mergeq.coordinator.auth.Authenticator;
+import io.mergeq.coordinator.auth.Identity;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
-/** One authenticated request. An accessor throws an {@link ApiException} that names an invalid parameter. */
+/** One request. An accessor throws an {@link ApiException} that names an invalid parameter. */
 final class ApiCall {
-    private final Context context;
-    private final Supplier<User> authenticator;
-    private User user;
-    private final RequestBodyReader bodyReader;
+    private static final String BEARER_PREFIX = "Bearer ";
 
-    ApiCall(Context context, Supplier<User> authenticator, RequestBodyReader bodyReader) {
+    private final Context context;
+    private final Authenticator authenticator;
+    private final RequestBodyReader bodyReader;
+    private @Nullable Identity user;
+
+    ApiCall(Context context, Authenticator authenticator, RequestBodyReader bodyReader) {
         this.context = context;
         this.authenticator = authenticator;
-        this.user = authenticator.get();
         this.bodyReader = bodyReader;
     }
 
-    /** Throws if the token has been revoked since the request began. */
-    void reauthenticateUser() {
-        user = authenticator.get();
+    /** Identifies the user, or throws if the token is not valid now. */
+    void authenticateUser() {
+        user = authenticator.authenticateToken(getToken());
+    }
+
+    String getToken() {
+        String header = context.header(Header.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw new ApiException(ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
+        }
+        return header.substring(BEARER_PREFIX.length()).strip();
     }
 
     String getUserName() {
-        return user.name();
+        return Objects.requireNonNull(user).name();
     }
 
     boolean isAdministrator() {
-        return user.role() == Role.ADMINISTRATOR;
+        return Objects.requireNonNull(user).role() == Role.ADMINISTRATOR;
     }
 
     <T> T readBody(Class<T> type) {

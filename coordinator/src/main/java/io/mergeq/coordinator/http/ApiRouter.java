@@ -2,12 +2,11 @@ package io.mergeq.coordinator.http;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.javalin.http.Header;
+import io.javalin.http.HandlerType;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
-import io.mergeq.config.Credentials;
-import io.mergeq.config.User;
+import io.mergeq.coordinator.auth.Authenticator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,13 +15,15 @@ import java.util.function.Supplier;
 
 /** Registers JSON routes behind authentication and the limits on concurrent requests. */
 final class ApiRouter {
-    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int MAX_ANONYMOUS_REQUESTS = 32;
+    private static final int MAX_ANONYMOUS_BODY_BYTES = 1_024;
 
     private final RoutesConfig routes;
-    private final Credentials credentials;
+    private final Authenticator authenticator;
     private final RequestBodyReader bodyReader;
     private final Executor longPollExecutor;
     private final Semaphore requestPermits = new Semaphore(ApiLimits.MAX_REQUESTS_IN_FLIGHT);
+    private final Semaphore anonymousPermits = new Semaphore(MAX_ANONYMOUS_REQUESTS);
     private final Semaphore longPollPermits = new Semaphore(ApiLimits.MAX_LONG_POLLS);
 
     /** Serves one route. It may block. */
@@ -31,9 +32,10 @@ final class ApiRouter {
         Object handleCall(ApiCall call);
     }
 
-    ApiRouter(RoutesConfig routes, Credentials credentials, RequestBodyReader bodyReader, Executor longPollExecutor) {
+    ApiRouter(
+            RoutesConfig routes, Authenticator authenticator, RequestBodyReader bodyReader, Executor longPollExecutor) {
         this.routes = routes;
-        this.credentials = credentials;
+        this.authenticator = authenticator;
         this.bodyReader = bodyReader;
         this.longPollExecutor = longPollExecutor;
     }
@@ -60,8 +62,22 @@ final class ApiRouter {
         routes.post(path, context -> serveRequest(context, handler));
     }
 
+    /** Adds a route that needs no token. It shares no limit with the others, and takes only small bodies. */
+    void addAnonymous(HandlerType method, String path, Handler handler) {
+        routes.addHttpHandler(method, path, context -> {
+            acquirePermit(anonymousPermits, MAX_ANONYMOUS_REQUESTS + " anonymous requests");
+            try {
+                RequestBodyReader smallBodyReader = new RequestBodyReader(MAX_ANONYMOUS_BODY_BYTES, 0);
+                Responses.writeJson(context, handler.handleCall(new ApiCall(context, authenticator, smallBodyReader)));
+            } finally {
+                anonymousPermits.release();
+            }
+        });
+    }
+
     private void serveRequest(Context context, Handler handler) {
-        ApiCall call = new ApiCall(context, () -> authenticateUser(context), bodyReader);
+        ApiCall call = new ApiCall(context, authenticator, bodyReader);
+        call.authenticateUser();
         acquirePermit(requestPermits, ApiLimits.MAX_REQUESTS_IN_FLIGHT + " requests");
         try {
             Object result = handler.handleCall(call);
@@ -89,17 +105,6 @@ final class ApiRouter {
                 .thenCompose(Supplier::get)
                 .whenCompleteAsync((unused, failure) -> longPollPermits.release(), longPollExecutor)
                 .thenRun(() -> Responses.writeJson(context, poll.response().get()));
-    }
-
-    private User authenticateUser(Context context) {
-        String header = context.header(Header.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            throw new ApiException(ErrorCode.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
-        }
-        return credentials
-                .findUser(header.substring(BEARER_PREFIX.length()).strip())
-                .orElseThrow(() ->
-                        new ApiException(ErrorCode.UNAUTHENTICATED, "the token belongs to no user of this cluster"));
     }
 
     private static void acquirePermit(Semaphore permits, String limit) {

@@ -11,6 +11,7 @@ import io.mergeq.config.Peer;
 import io.mergeq.config.ServerTls;
 import io.mergeq.config.Token;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +31,16 @@ record CoordinatorRoutes(CoordinatorConfig config) {
         router.addGet("/v1/coordinators", call -> coordinators.get());
     }
 
+    /** Returns a client for the routes of {@code peer} that ignore the token. Its token belongs to no user. */
+    static QueueClient createAnonymousClient(CoordinatorConfig config, Peer peer) {
+        return new QueueClient(
+                new ClientConfig(
+                        List.of(config.getHttpUrl(peer)),
+                        Token.generate(),
+                        config.tls().map(ServerTls::trust)),
+                Duration.ZERO);
+    }
+
     private CoordinatorList probeCoordinators() {
         List<CompletableFuture<Coordinator>> probes = config.peers().stream()
                 .map(peer -> CompletableFuture.supplyAsync(() -> probeCoordinator(peer), EXECUTOR))
@@ -39,11 +50,12 @@ record CoordinatorRoutes(CoordinatorConfig config) {
 
     private Coordinator probeCoordinator(Peer peer) {
         URI url = peer.getHttpUrl(config.tls().isPresent());
-        // The health route ignores the token, so this one belongs to no user.
-        QueueClient client = new QueueClient(
-                new ClientConfig(List.of(url), Token.generate(), config.tls().map(ServerTls::trust)));
+
         try {
-            return new Coordinator(peer.id(), url.toString(), client.getNodeStatus(url));
+            return new Coordinator(
+                    peer.id(),
+                    url.toString(),
+                    createAnonymousClient(config, peer).getNodeStatus(url));
         } catch (ApiException e) {
             return new Coordinator(peer.id(), url.toString(), null);
         }

@@ -90,7 +90,7 @@ final class EventStreamRoutes implements AutoCloseable {
                 output.flush();
                 cursor = writeEventsUntilHeartbeat(output, cursor);
                 // The stream ends for a removed user, and on a coordinator without a quorum, which gets no events.
-                call.reauthenticateUser();
+                call.authenticateUser();
                 events.readLastSequence();
             }
         } catch (IOException | ApiException | CompletionException | ExecutionException e) {

@@ -10,6 +10,8 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Limits;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.auth.Authenticator;
+import io.mergeq.coordinator.auth.SignInLinks;
 import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
@@ -87,12 +89,16 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             BuildLogReader logs,
             Optional<BranchService> branches) {
+        Clock clock = Clock.systemUTC();
+        Authenticator authenticator = new Authenticator(config.credentials(), clock);
         ApiRouter router = new ApiRouter(
                 routes,
-                config.credentials(),
-                new RequestBodyReader(config.limits().maxRequestBytes()),
+                authenticator,
+                new RequestBodyReader(
+                        config.limits().maxRequestBytes(), config.limits().maxTargetsPerChange()),
                 longPollExecutor);
-        Clock clock = Clock.systemUTC();
+        new SessionRoutes(config, authenticator, new SignInLinks(config.nodeId(), clock), List.of())
+                .registerRoutes(router);
         new HealthRoutes(service).registerRoutes(routes);
         routes.get(
                 "/metrics",
@@ -105,8 +111,7 @@ public final class HttpServer implements AutoCloseable {
         long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
         PendingChangeLimit pendingLimit =
                 new PendingChangeLimit(service, limits.maxPendingChanges(), maxPendingBytes, System::nanoTime);
-        new SubmissionRoutes(service, pendingLimit, limits.maxTargetsPerChange(), branches.isPresent())
-                .registerRoutes(router);
+        new SubmissionRoutes(service, pendingLimit, branches.isPresent()).registerRoutes(router);
         new BranchRoutes(pendingLimit, branches).registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);

@@ -3,7 +3,6 @@ package io.mergeq.coordinator.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -19,24 +18,22 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.javalin.http.Context;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
-import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.JsonErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 
 /** Parses request bodies strictly: an unknown, repeated or mistyped field is an error that names it. */
 final class RequestBodyReader {
     private static final ObjectMapper MAPPER = ApiJson.createBuilder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(ApiLimits.MAX_JSON_DEPTH)
-                            .build())
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -51,18 +48,29 @@ final class RequestBodyReader {
 
     private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
     private static final int MAX_LARGE_BODY_BYTES_IN_FLIGHT = 64 << 20;
+    private static final int MAX_SMALL_TOKEN_COUNT = 1_000;
+    /** A parsed token takes up to 128 bytes, so parsed documents use an eighth of the heap. */
+    private static final int MAX_TOKENS_IN_FLIGHT =
+            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 1024);
+
     private static final String PERMIT_ATTRIBUTE = "mergeq.largeBodyPermit";
+    private static final String TOKEN_PERMITS_ATTRIBUTE = "mergeq.tokenPermits";
 
     private final int maxBodyBytes;
+    private final JsonSizeCheck sizeCheck;
     private final Semaphore largeBodyPermits = new Semaphore(MAX_LARGE_BODY_BYTES_IN_FLIGHT);
+    private final Semaphore tokenPermits = new Semaphore(MAX_TOKENS_IN_FLIGHT);
 
-    RequestBodyReader(int maxBodyBytes) {
+    RequestBodyReader(int maxBodyBytes, int maxTargetCount) {
         this.maxBodyBytes = maxBodyBytes;
+        this.sizeCheck = new JsonSizeCheck(maxTargetCount);
     }
 
     <T> T readBody(Context context, Class<T> type) {
         try {
-            JsonNode document = MAPPER.readTree(readBytes(context));
+            byte[] body = readBytes(context);
+            acquireTokenPermits(context, sizeCheck.checkDocument(body));
+            JsonNode document = MAPPER.readTree(body);
             if (!document.isObject()) {
                 throw createDocumentError();
             }
@@ -85,6 +93,7 @@ final class RequestBodyReader {
         if (context.attribute(PERMIT_ATTRIBUTE) != null) {
             largeBodyPermits.release(maxBodyBytes);
         }
+        tokenPermits.release(Objects.requireNonNullElse(context.<Integer>attribute(TOKEN_PERMITS_ATTRIBUTE), 0));
     }
 
     private static <T> T convertDocument(JsonNode document, Class<T> type) throws JsonProcessingException {
@@ -138,6 +147,20 @@ final class RequestBodyReader {
                             + " requests in flight with more than " + MAX_SMALL_BODY_BYTES + " bytes");
         }
         context.attribute(PERMIT_ATTRIBUTE, true);
+    }
+
+    private void acquireTokenPermits(Context context, int tokenCount) {
+        if (tokenCount <= MAX_SMALL_TOKEN_COUNT) {
+            return;
+        }
+        // The largest documents are admitted one at a time, and leave permits for others.
+        int permitCount = Math.min(tokenCount, MAX_TOKENS_IN_FLIGHT / 4 * 3);
+        if (!tokenPermits.tryAcquire(permitCount)) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the coordinator is at its limit of " + MAX_TOKENS_IN_FLIGHT + " JSON tokens in flight");
+        }
+        context.attribute(TOKEN_PERMITS_ATTRIBUTE, permitCount);
     }
 
     private static ApiException convertMappingError(JsonMappingException error) {

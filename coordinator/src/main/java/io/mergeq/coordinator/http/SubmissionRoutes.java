@@ -24,8 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Accepts changes. */
-record SubmissionRoutes(
-        QueueService service, PendingChangeLimit pendingLimit, int maxTargetCount, boolean hasRepository) {
+record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, boolean hasRepository) {
 
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/changes", this::submitChange);
@@ -77,13 +76,7 @@ record SubmissionRoutes(
         }
     }
 
-    private void checkTargets(SubmitRequest request) {
-        if (request.targets().size() > maxTargetCount) {
-            throw ApiException.forField(
-                    "targets",
-                    "must have at most " + maxTargetCount + " elements, got "
-                            + request.targets().size());
-        }
+    private static void checkTargets(SubmitRequest request) {
         try {
             request.simulation().checkTargets(new HashSet<>(request.targets()));
         } catch (IllegalArgumentException e) {

@@ -1,0 +1,4 @@
+package io.mergeq.api;
+
+/** A bearer token that expires. Every coordinator accepts it. */
+public record SessionToken(String token) {}

@@ -1,0 +1,67 @@
+package io.mergeq.coordinator.auth;
+
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.config.Credentials;
+import io.mergeq.config.Token;
+import io.mergeq.config.TokenHash;
+import io.mergeq.config.User;
+import io.mergeq.coordinator.auth.SessionCipher.Session;
+import java.time.Duration;
+import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
+
+/** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
+public final class Authenticator {
+    public static final Duration SESSION_LIFETIME = Duration.ofDays(7);
+
+    private final Credentials credentials;
+    private final SessionCipher cipher;
+    private final InstantSource clock;
+
+    public Authenticator(Credentials credentials, InstantSource clock) {
+        this.credentials = credentials;
+        this.cipher = new SessionCipher(credentials.peerToken());
+        this.clock = clock;
+    }
+
+    /** Returns the user of {@code token}, or throws {@link ErrorCode#UNAUTHENTICATED}. */
+    public Identity authenticateToken(String token) {
+        if (!isSessionToken(token)) {
+            return identifyUser(credentials.findUser(token).orElse(null));
+        }
+        Session session = cipher.decryptSession(token)
+                .filter(decrypted -> clock.millis() < decrypted.expiresAtMs())
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "the session has expired or belongs to another cluster; sign in again"));
+        return session.tokenHash() == null
+                ? session.identity()
+                : identifyUser(credentials.users().getUsersByTokenHash().get(new TokenHash(session.tokenHash())));
+    }
+
+    /** Returns the token of a session for {@code identity}, which the caller has verified and the users file need not list. */
+    public String issueSession(Identity identity, Duration lifetime) {
+        return cipher.encryptSession(new Session(identity, null, clock.millis() + lifetime.toMillis()));
+    }
+
+    /** Returns the token of a session for the user of {@code token}. A session yields itself, so it cannot be prolonged. */
+    public String exchangeToken(String token) {
+        Identity identity = authenticateToken(token);
+        return isSessionToken(token)
+                ? token
+                : cipher.encryptSession(new Session(
+                        identity, new Token(token).computeHash().hex(), clock.millis() + SESSION_LIFETIME.toMillis()));
+    }
+
+    private static Identity identifyUser(@Nullable User user) {
+        if (user == null) {
+            throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token belongs to no user of this cluster");
+        }
+        return new Identity(user.name(), user.role());
+    }
+
+    private static boolean isSessionToken(String token) {
+        return token.startsWith(SessionCipher.TOKEN_PREFIX);
+    }
+}

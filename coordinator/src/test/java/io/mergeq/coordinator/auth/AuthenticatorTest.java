@@ -1,0 +1,82 @@
+package io.mergeq.coordinator.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SignInCode;
+import io.mergeq.config.Credentials;
+import io.mergeq.config.Role;
+import io.mergeq.config.Token;
+import io.mergeq.config.TokenHash;
+import io.mergeq.config.User;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+    private static final Identity ALICE = new Identity("alice", Role.SUBMITTER);
+
+    private final Token peerToken = Token.generate();
+    private final Token token = Token.generate();
+    private final Map<TokenHash, User> users =
+            new HashMap<>(Map.of(token.computeHash(), new User(ALICE.name(), ALICE.role(), token.computeHash())));
+    private Instant now = Instant.EPOCH;
+    private final Authenticator authenticator = createAuthenticator(peerToken);
+
+    @Test
+    void acceptsASessionOnEveryCoordinatorOfItsClusterUntilItExpires() {
+        Identity identity = new Identity("梧桐", Role.ADMINISTRATOR);
+        String session = authenticator.issueSession(identity, Duration.ofHours(1));
+
+        assertThat(createAuthenticator(peerToken).authenticateToken(session)).isEqualTo(identity);
+        assertUnauthenticated(() -> createAuthenticator(Token.generate()).authenticateToken(session));
+        now = now.plus(Duration.ofMinutes(59));
+        String exchanged = authenticator.exchangeToken(session);
+        now = now.plus(Duration.ofMinutes(1));
+        assertUnauthenticated(() -> authenticator.authenticateToken(exchanged));
+    }
+
+    @Test
+    void endsASessionWithItsPermanentToken() {
+        String session = authenticator.exchangeToken(token.value());
+        assertThat(authenticator.authenticateToken(session)).isEqualTo(ALICE);
+
+        users.clear();
+
+        assertUnauthenticated(() -> authenticator.authenticateToken(session));
+    }
+
+    @Test
+    void refusesEveryTruncationOfASession() {
+        String session = authenticator.exchangeToken(token.value());
+
+        IntStream.range(0, session.length())
+                .forEach(length ->
+                        assertUnauthenticated(() -> authenticator.authenticateToken(session.substring(0, length))));
+    }
+
+    @Test
+    void redeemsACodeOnceAndOnlyWithinItsLifetime() {
+        SignInLinks links = new SignInLinks("node.1", () -> now);
+        String code = links.createCode("session");
+        String expiringCode = links.createCode("session");
+
+        assertThat(SignInLinks.getIssuerId(code)).isEqualTo("node.1");
+        assertThat(links.redeemCode(code)).isEqualTo("session");
+        assertUnauthenticated(() -> links.redeemCode(code));
+        now = now.plus(SignInCode.LIFETIME).plusMillis(1);
+        assertUnauthenticated(() -> links.redeemCode(expiringCode));
+    }
+
+    private Authenticator createAuthenticator(Token key) {
+        return new Authenticator(new Credentials(key, Token.generate().computeHash(), () -> users), () -> now);
+    }
+
+    private static void assertUnauthenticated(Runnable call) {
+        assertThatThrownBy(call::run).hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    }
+}
