@@ -1,5 +1,6 @@
 package io.mergeq.config;
 
+import java.util.Objects;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -61,7 +62,19 @@ public final class Values {
         }
         return GIT_URL.matcher(text).lookingAt()
                 ? text
-                : directory.toAbsolutePath().resolve(text).normalize().toString();
+                : parsePath(text, directory).toString();
+    }
+
+    /** Resolves a path against {@code directory}. As in a shell, a leading {@code ~} means the user's home directory. */
+    public static Path parsePath(String text, Path directory) {
+        if (text.equals("~") || text.startsWith("~/")) {
+            String home = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+            return Path.of(home, text.substring(1)).normalize();
+        }
+        if (text.startsWith("~") || text.startsWith("$")) {
+            throw new IllegalArgumentException("must not start with a variable or ~USER, which are not expanded, but was '" + text + "'; write an absolute path, or start with ~/ or ./");
+        }
+        return directory.toAbsolutePath().resolve(text).normalize();
     }
 
     /** Parses a shell command. A blank one would always succeed. */

@@ -1,5 +1,7 @@
 package io.mergeq.config;
 
+import org.yaml.snakeyaml.resolver.Resolver;
+import org.yaml.snakeyaml.composer.Composer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
@@ -83,7 +85,7 @@ public final class YamlSection {
 
     private static Node parseYaml(Path file, Reader input, LoaderOptions options) {
         try {
-            Node root = new Yaml(options).compose(input);
+            Node root = new Composer(new UntaggedParser(input, options), new Resolver(), options).getSingleNode();
             if (root == null) {
                 throw new ConfigException(file + ": the file is empty");
             }
@@ -110,7 +112,7 @@ public final class YamlSection {
     }
 
     Path resolvePath(String text) {
-        return getFile().resolveSibling(text).normalize();
+        return Values.parsePath(text, getFile().resolveSibling(""));
     }
 
     Path getFile() {

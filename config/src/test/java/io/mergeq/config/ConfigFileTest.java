@@ -63,6 +63,18 @@ class ConfigFileTest {
     }
 
     @Test
+    void expandsTheHomeDirectoryAndRefusesOtherExpansions() throws IOException {
+        String text = Files.readString(file);
+        Files.writeString(file, text.replace("./data", "~/data"));
+        assertThat(CoordinatorConfig.load(file).dataDirectory()).isEqualTo(Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), "data"));
+
+        for (String path : List.of("~alice/data", "$HOME/data")) {
+            Files.writeString(file, text.replace("./data", path));
+            assertThatThrownBy(() -> CoordinatorConfig.load(file)).hasMessageContaining("data_directory: must not start with");
+        }
+    }
+
+    @Test
     void capsMaxRequestBytesAtTheEntrySize() throws IOException {
         Files.writeString(
                 file, Files.readString(file).replace("max_request_bytes: 4194304", "max_request_bytes: 999999999"));
@@ -88,6 +100,8 @@ class ConfigFileTest {
             budget: 50             | budgte: 50           | 16: budgte: unknown field
             budget: 50             | budget: [50]         | 16: budget: must be a single non-empty value
             budget: 50             | budget: 5: 0         | 16: invalid YAML
+            policy: single-path    | policy: ! grep x     | 17: invalid YAML: '!' is a tag
+            policy: single-path    | policy: !grep x      | 17: invalid YAML: '!grep' is a tag
             policy: single-path    | budget: 60           | 17: budget: is set more than once
             lease_duration: 60s    | lease_duration: 60   | 20: timings.lease_duration: must be a positive duration
             lease_duration: 60s    | lease_duration: 5s   | 20: timings.lease_duration: to exceed suspicion_timeout
