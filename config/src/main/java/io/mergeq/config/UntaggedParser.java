@@ -18,8 +18,14 @@ final class UntaggedParser extends ParserImpl {
     @Override
     public Event getEvent() {
         Event event = super.getEvent();
-        if (event instanceof ScalarEvent scalar && scalar.getTag() != null && !scalar.getTag().startsWith(Tag.PREFIX)) {
-            throw new ParserException(null, null, "'" + scalar.getTag() + "' is a tag, not part of the value; put the whole value in quotes", event.getStartMark());
+        if (event instanceof ScalarEvent scalar
+                && scalar.getTag() != null
+                && !scalar.getTag().startsWith(Tag.PREFIX)) {
+            throw new ParserException(
+                    null,
+                    null,
+                    "'" + scalar.getTag() + "' is a tag, not part of the value; put the whole value in quotes",
+                    event.getStartMark());
         }
         return event;
     }

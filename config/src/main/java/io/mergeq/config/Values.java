@@ -1,9 +1,9 @@
 package io.mergeq.config;
 
-import java.util.Objects;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -72,7 +72,9 @@ public final class Values {
             return Path.of(home, text.substring(1)).normalize();
         }
         if (text.startsWith("~") || text.startsWith("$")) {
-            throw new IllegalArgumentException("must not start with a variable or ~USER, which are not expanded, but was '" + text + "'; write an absolute path, or start with ~/ or ./");
+            throw new IllegalArgumentException(
+                    "must not start with a variable or ~USER, which are not expanded, but was '" + text
+                            + "'; write an absolute path, or start with ~/ or ./");
         }
         return directory.toAbsolutePath().resolve(text).normalize();
     }

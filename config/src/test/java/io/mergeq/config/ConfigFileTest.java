@@ -66,11 +66,13 @@ class ConfigFileTest {
     void expandsTheHomeDirectoryAndRefusesOtherExpansions() throws IOException {
         String text = Files.readString(file);
         Files.writeString(file, text.replace("./data", "~/data"));
-        assertThat(CoordinatorConfig.load(file).dataDirectory()).isEqualTo(Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), "data"));
+        assertThat(CoordinatorConfig.load(file).dataDirectory())
+                .isEqualTo(Path.of(System.getenv().getOrDefault("HOME", System.getProperty("user.home")), "data"));
 
         for (String path : List.of("~alice/data", "$HOME/data")) {
             Files.writeString(file, text.replace("./data", path));
-            assertThatThrownBy(() -> CoordinatorConfig.load(file)).hasMessageContaining("data_directory: must not start with");
+            assertThatThrownBy(() -> CoordinatorConfig.load(file))
+                    .hasMessageContaining("data_directory: must not start with");
         }
     }
 

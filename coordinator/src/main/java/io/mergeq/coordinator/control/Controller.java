@@ -112,6 +112,12 @@ public final class Controller {
             return CompletableFuture.completedFuture(RulesVersion.LATEST);
         }
 
+        @Override
+        public CompletableFuture<Optional<Long>> readStateDigest(long index, int digestVersion) {
+            return CompletableFuture.completedFuture(
+                    digestVersion == StateDigests.VERSION ? replica.getDigests().findDigest(index) : Optional.empty());
+        }
+
         private <T> CompletableFuture<T> refuseCall() {
             return CompletableFuture.failedFuture(new ServiceUnavailableException(
                     ServiceUnavailableException.Reason.UNAVAILABLE, settings.nodeId() + " does not lead"));
@@ -119,6 +125,13 @@ public final class Controller {
     }
 
     private final class ReplicaListener implements QueueReplica.Listener {
+        private final DivergenceDetector divergenceDetector = new DivergenceDetector(loop, Controller.this::getPeers);
+
+        @Override
+        public void observeDigest(long index, long digest) {
+            divergenceDetector.scheduleComparison(index, digest);
+        }
+
         @Override
         public void observeEvent(QueueEvent event) {
             dispatcher.observeEvent(event);

@@ -30,6 +30,8 @@ public final class QueueReplica {
         default void observeHistoryGrowth() {}
 
         default void observeLeadershipChange() {}
+
+        default void observeDigest(long index, long digest) {}
     }
 
     private final QueueStore store;
@@ -37,6 +39,7 @@ public final class QueueReplica {
     private final PlannerReplica planner;
     private final SuspicionTimers suspicionTimers;
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
+    private final StateDigests digests = new StateDigests();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
 
@@ -54,7 +57,12 @@ public final class QueueReplica {
             CommandBatch entry = CommandBatchCodec.decodeEntry(committed.data().toByteArray());
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
+            long previousTimeMs = store.getView().getTimeMs();
             List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
+            if (digests.recordDueDigest(committed.index(), previousTimeMs, store)) {
+                listener.observeDigest(
+                        committed.index(), digests.findDigest(committed.index()).orElseThrow());
+            }
             planner.applyEntry(entry, committed.data().size());
             Proposal proposal = committed.context();
             if (proposal != null) {
@@ -102,6 +110,10 @@ public final class QueueReplica {
 
     int getRulesVersion() {
         return store.getView().getRulesVersion();
+    }
+
+    StateDigests getDigests() {
+        return digests;
     }
 
     QueueStore getStore() {

@@ -54,6 +54,14 @@ public final class PeerClient implements PeerService {
                 .thenApply(PeerProto.ReadMaxRulesVersionResponse::getVersion);
     }
 
+    @Override
+    public CompletableFuture<Optional<Long>> readStateDigest(long index, int digestVersion) {
+        var request =
+                PeerProto.ReadStateDigestRequest.newBuilder().setIndex(index).setDigestVersion(digestVersion);
+        return callPeer(createTimedStub()::readStateDigest, request.build())
+                .thenApply(response -> response.hasDigest() ? Optional.of(response.getDigest()) : Optional.empty());
+    }
+
     private PeerServiceGrpc.PeerServiceStub createTimedStub() {
         return stub.withDeadlineAfter(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }

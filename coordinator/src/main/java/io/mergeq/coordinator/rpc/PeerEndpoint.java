@@ -58,6 +58,17 @@ public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
         observer.onCompleted();
     }
 
+    @Override
+    public void readStateDigest(
+            PeerProto.ReadStateDigestRequest request, StreamObserver<PeerProto.ReadStateDigestResponse> observer) {
+        var response = PeerProto.ReadStateDigestResponse.newBuilder();
+        service.readStateDigest(request.getIndex(), request.getDigestVersion())
+                .join()
+                .ifPresent(response::setDigest);
+        observer.onNext(response.build());
+        observer.onCompleted();
+    }
+
     private <R> void serveCall(StreamObserver<R> observer, Supplier<CompletableFuture<R>> handler) {
         // Without a cancel handler, gRPC throws from onNext once the caller has timed out.
         ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});

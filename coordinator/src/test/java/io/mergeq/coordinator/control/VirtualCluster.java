@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Three production controllers in virtual time. Node "a" leads first, and node "c" is never isolated. */
 final class VirtualCluster {
@@ -40,10 +42,14 @@ final class VirtualCluster {
     final Map<String, Controller> controllers = new HashMap<>();
     final Set<BuildId> startedBuilds = new HashSet<>();
     final Random random;
-    private final Map<String, QueueStore> stores = new HashMap<>();
+    final Map<String, QueueStore> stores = new HashMap<>();
 
     /** Creates a cluster with a lease of 60 s, in which each node's wall clock is one hour behind the previous node's. */
     VirtualCluster(long seed) {
+        this(seed, (peerId, service) -> service);
+    }
+
+    VirtualCluster(long seed, BiFunction<String, PeerService, PeerService> peerDecorator) {
         random = new Random(seed);
         for (String nodeId : NODE_IDS) {
             Instant wallTime = Instant.parse("2030-01-01T00:00:00Z").minus(Duration.ofHours(stores.size()));
@@ -63,7 +69,8 @@ final class VirtualCluster {
                     loop,
                     consensus.addNode(nodeId, replica),
                     replica,
-                    peerId -> controllers.get(peerId).getPeerService());
+                    peerId ->
+                            peerDecorator.apply(peerId, controllers.get(peerId).getPeerService()));
             controllers.put(nodeId, controller);
             controller.start();
         }

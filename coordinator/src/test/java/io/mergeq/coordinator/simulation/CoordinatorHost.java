@@ -109,5 +109,11 @@ final class CoordinatorHost implements Host {
             return peer.callController(
                     process, remote -> remote.getPeerService().readMaxRulesVersion());
         }
+
+        @Override
+        public CompletableFuture<Optional<Long>> readStateDigest(long index, int digestVersion) {
+            return peer.callController(
+                    process, remote -> remote.getPeerService().readStateDigest(index, digestVersion));
+        }
     }
 }
