@@ -16,7 +16,7 @@ public final class Build {
     private final SequenceSet included;
 
     /** The dependencies that a path assumes not to land. A probe does not list them. */
-    private final SequenceSet omitted;
+    private SequenceSet omitted;
 
     private BuildRecord record;
 
@@ -80,6 +80,13 @@ public final class Build {
 
     private List<PendingChange> listDependencies(SequenceSet sequences) {
         return head.graph == null ? List.of() : head.graph.listChangesAhead(head, sequences);
+    }
+
+    /** Records that a move made {@code sequences} dependencies of the head. */
+    void addDependencies(SequenceSet sequences) {
+        if (getKind() != BuildKind.PROBE) {
+            omitted = omitted.union(sequences.difference(included));
+        }
     }
 
     void recordCancelRequest(CancelReason reason) {

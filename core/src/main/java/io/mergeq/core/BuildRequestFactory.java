@@ -6,6 +6,10 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,14 +27,8 @@ final class BuildRequestFactory {
 
     BuildRequest createRequest(Build build) {
         BuildSpec spec = build.getSpec();
-        Map<Long, BuildRequest.TreeChange> changesBySequence = new TreeMap<>();
-        for (ChangeId id : spec.assumesLanded().listIds(state)) {
-            addWithAncestors(id, spec, changesBySequence);
-        }
-        if (spec.kind() != BuildKind.MAINLINE_CHECK) {
-            addWithAncestors(spec.head(), spec, changesBySequence);
-        }
-        Set<ChangeId> landedReferences = changesBySequence.values().stream()
+        List<BuildRequest.TreeChange> changes = listTreeChanges(spec);
+        Set<ChangeId> landedReferences = changes.stream()
                 .flatMap(change -> change.payload().references().stream())
                 .filter(id -> wasLandedAtFunding(id, spec))
                 .collect(Collectors.toSet());
@@ -39,21 +37,52 @@ final class BuildRequestFactory {
                 spec.kind(),
                 spec.ordinal(),
                 build.getHead().getSpec().targets(),
-                List.copyOf(changesBySequence.values()),
+                changes,
                 landedReferences,
-                spec.mainlineCommit());
+                spec.mainlineCommit(),
+                listLandedReferrers(changes, spec),
+                spec.fundedAtMs());
     }
 
-    private void addWithAncestors(
-            ChangeId change, BuildSpec build, Map<Long, BuildRequest.TreeChange> changesBySequence) {
-        ChangeId id = change;
-        while (id != null && !wasLandedAtFunding(id, build)) {
-            Submission submission = Objects.requireNonNull(state.findSubmission(id));
-            if (changesBySequence.put(getSequence(id), submission.toTreeChange()) != null) {
-                return;
-            }
-            id = submission.spec().parent();
+    /** Puts the prioritized dependencies first and the head last. The other changes are in order of sequence. */
+    private List<BuildRequest.TreeChange> listTreeChanges(BuildSpec build) {
+        List<BuildRequest.TreeChange> changes = new ArrayList<>();
+        Set<ChangeId> visitedIds = new HashSet<>();
+        for (List<ChangeId> segment : build.assumesLanded().listIdSegments(state)) {
+            changes.addAll(listWithAncestors(segment, build, visitedIds));
         }
+        if (build.kind() != BuildKind.MAINLINE_CHECK) {
+            changes.addAll(listWithAncestors(List.of(build.head()), build, visitedIds));
+        }
+        return changes;
+    }
+
+    private Collection<BuildRequest.TreeChange> listWithAncestors(
+            List<ChangeId> ids, BuildSpec build, Set<ChangeId> visitedIds) {
+        Map<Long, BuildRequest.TreeChange> changesBySequence = new TreeMap<>();
+        for (ChangeId descendant : ids) {
+            ChangeId id = descendant;
+            while (id != null && visitedIds.add(id) && !wasLandedAtFunding(id, build)) {
+                Submission submission = Objects.requireNonNull(state.findSubmission(id));
+                changesBySequence.put(getSequence(id), submission.toTreeChange());
+                id = submission.spec().parent();
+            }
+        }
+        return changesBySequence.values();
+    }
+
+    private List<BuildRequest.TreeChange> listLandedReferrers(List<BuildRequest.TreeChange> changes, BuildSpec build) {
+        Set<ChangeId> referrers = new LinkedHashSet<>();
+        for (BuildRequest.TreeChange treeChange : changes) {
+            PendingChange change = state.findUndecidedChange(treeChange.id());
+            if (change != null) {
+                referrers.addAll(change.landedReferrers);
+            }
+        }
+        return referrers.stream()
+                .filter(id -> wasLandedAtFunding(id, build))
+                .map(id -> Objects.requireNonNull(state.findSubmission(id)).toTreeChange())
+                .toList();
     }
 
     private long getSequence(ChangeId id) {

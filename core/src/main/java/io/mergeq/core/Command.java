@@ -201,7 +201,17 @@ public sealed interface Command {
         }
     }
 
-    record PauseLanding(String reason, String actor) implements Control {
+    /** Starts or replaces the pause. With {@code allowUrgent}, urgent changes and their stack ancestors still land. */
+    record PauseLanding(String reason, String actor, boolean allowUrgent) implements Control {
+        public PauseLanding(String reason, String actor) {
+            this(reason, actor, false);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return allowUrgent ? RulesVersion.V2 : RulesVersion.V1;
+        }
+
         @Override
         public String getSettingName() {
             return "the landing pause";

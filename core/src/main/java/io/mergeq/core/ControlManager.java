@@ -49,8 +49,11 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
 
     @Override
     public void visit(Command.PauseLanding command) {
-        state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs);
-        state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor()));
+        state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent());
+        state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor(), command.allowUrgent()));
+        state.graph.getChanges().stream()
+                .takeWhile(PendingChange::isPrioritized)
+                .forEach(verdicts::scheduleEvaluation);
     }
 
     @Override
@@ -74,8 +77,8 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
 
     @Override
     public void visit(Command.SetChangeUrgent command) throws CommandRejectedException {
-        state.requirePendingOrHeldChange(command.change()).urgent = command.urgent();
-        state.events.add(new QueueEvent.UrgencyChanged(command.change(), command.urgent(), command.actor()));
+        verdicts.getMoves()
+                .setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent(), command.actor());
     }
 
     private void applyBudget(int budget) throws CommandRejectedException {

@@ -31,6 +31,9 @@ final class DependencyGraph {
     private final Map<Long, PendingChange> changesBySequence = new HashMap<>();
     private final Map<String, Set<PendingChange>> changesByAuthor = new HashMap<>();
 
+    /** Whether {@link MoveManager} must compare the order with the urgencies. It is derived state, which snapshots omit. */
+    boolean orderStale;
+
     long estimateIndexBytes() {
         return (long) HeapSizes.INDEXED_TARGET_BYTES * (queuesByTarget.size() - 1);
     }
@@ -94,6 +97,7 @@ final class DependencyGraph {
         if (change.pendingParent != null) {
             change.pendingParent.pendingChildren.add(change);
         }
+        orderStale |= change.urgent || change.prioritized;
         changesById.put(spec.id(), change);
         changesBySequence.put(change.getSequence(), change);
         changesByAuthor
@@ -102,6 +106,7 @@ final class DependencyGraph {
     }
 
     void removeChange(PendingChange change) {
+        orderStale |= change.prioritized;
         changesById.remove(change.getId());
         changesBySequence.remove(change.getSequence());
         changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
@@ -124,6 +129,15 @@ final class DependencyGraph {
         change.graph = null;
         change.conflicts = new Conflicts(change, List.of());
         change.resolved = true;
+    }
+
+    /** Moves {@code change} to its rank with or without priority, and returns the change that then follows it. */
+    @Nullable
+    PendingChange moveChange(PendingChange change, boolean prioritized) {
+        forEachContainingQueue(change, queue -> queue.removeChange(change));
+        change.prioritized = prioritized;
+        forEachContainingQueue(change, queue -> queue.insertChange(change));
+        return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
     }
 
     /** Returns at least the changes whose only dependency on one of their targets is {@code change}, with repetitions. */

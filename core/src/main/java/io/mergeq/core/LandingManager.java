@@ -79,12 +79,16 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
 
     private void beginLanding(LandingIntent intent) throws CommandRejectedException {
         requireIdleMainline(intent.baseCommit());
-        if (state.landingPause != null || intent.members().isEmpty()) {
+        if ((state.landingPause != null && !state.landingPause.allowUrgent())
+                || intent.members().isEmpty()) {
             throw new CommandRejectedException(INVALID_ARGUMENT, "landing is paused, or the intent has no members");
         }
         Set<PendingChange> earlierMembers = new HashSet<>();
         for (ChangeId id : intent.getChanges()) {
             PendingChange change = state.requirePendingChange(id);
+            if (state.isLandingPausedFor(change)) {
+                throw new CommandRejectedException(INVALID_ARGUMENT, "landing is paused for change " + id);
+            }
             if (!VerdictRules.canLandAfter(change, earlierMembers) || !earlierMembers.add(change)) {
                 throw new CommandRejectedException(
                         INSUFFICIENT_EVIDENCE, "change " + id + " cannot land after the members that precede it");

@@ -24,6 +24,9 @@ public final class PendingChange {
     /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
     static final int MAX_INCONCLUSIVE_BUILDS = 32;
 
+    /** Exceeds every sequence. */
+    private static final long PRIORITY_RANK_OFFSET = 1L << 40;
+
     private ChangeSpec spec;
     private long sequence;
     private final long acceptedAtMs;
@@ -32,6 +35,9 @@ public final class PendingChange {
 
     /** The dependents with a path that omits this change. {@link OmissionIndex} maintains it and {@link #indexedOmissions}. */
     final List<PendingChange> omittingDependents = new ArrayList<>();
+
+    /** The changes that landed ahead of this one although their payloads name it. */
+    final List<ChangeId> landedReferrers = new ArrayList<>();
 
     final List<Build> runningBuilds = new ArrayList<>();
     final List<Build> cancellingBuilds = new ArrayList<>();
@@ -54,6 +60,7 @@ public final class PendingChange {
 
     int fundedBuildCount;
     boolean urgent;
+    boolean prioritized;
 
     /** Marks the change while {@link Conflicts} merges queues. */
     boolean visited;
@@ -91,9 +98,13 @@ public final class PendingChange {
         return sequence;
     }
 
-    /** Returns the key of {@link #QUEUE_ORDER}. Every dependency has a smaller one. */
+    /** Returns the key of {@link #QUEUE_ORDER}. Every dependency has a smaller one. Only a move or a release changes it. */
     public long getRank() {
-        return sequence;
+        return computeRank(prioritized);
+    }
+
+    long computeRank(boolean withPriority) {
+        return withPriority ? sequence - PRIORITY_RANK_OFFSET : sequence;
     }
 
     public long getAcceptedAtMs() {
@@ -107,6 +118,11 @@ public final class PendingChange {
 
     public boolean isUrgent() {
         return urgent;
+    }
+
+    /** Returns whether the change was moved ahead of the others, because it or a stack descendant is urgent. */
+    public boolean isPrioritized() {
+        return prioritized;
     }
 
     /** Returns the stack parent while that is pending. It is always one of {@link #getDependencies}. */
@@ -212,6 +228,7 @@ public final class PendingChange {
 
     void resetForRelease(long newSequence) {
         sequence = newSequence;
+        prioritized = false;
         holdReason = null;
         resolved = false;
     }

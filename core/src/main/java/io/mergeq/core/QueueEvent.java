@@ -8,6 +8,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable output of the state machine. No event reaches a {@link Payload}. */
 public sealed interface QueueEvent {
@@ -31,6 +32,14 @@ public sealed interface QueueEvent {
     }
 
     record ChangeResolved(ChangeOutcome outcome) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
+    /** The change now directly precedes {@code before}, or without it is last. Only its {@link PendingChange#getRank} changed. */
+    record ChangeMoved(ChangeId change, @Nullable ChangeId before) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);
@@ -87,7 +96,7 @@ public sealed interface QueueEvent {
         }
     }
 
-    record LandingPaused(String reason, String actor) implements QueueEvent {
+    record LandingPaused(String reason, String actor, boolean allowUrgent) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

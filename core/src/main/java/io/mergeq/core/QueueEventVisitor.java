@@ -8,6 +8,8 @@ public interface QueueEventVisitor {
 
     void visit(QueueEvent.ChangeResolved event);
 
+    void visit(QueueEvent.ChangeMoved event);
+
     void visit(QueueEvent.BuildFunded event);
 
     void visit(QueueEvent.BuildCancelRequested event);

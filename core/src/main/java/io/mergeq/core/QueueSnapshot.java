@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.MainlineSnapshot;
 import io.mergeq.core.queue.ChangeHistory;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.Submission;
@@ -44,7 +45,9 @@ public record QueueSnapshot(
             boolean urgent,
             @Nullable HoldReason holdReason,
             int fundedBuildCount,
-            List<BuildRecord> builds) {}
+            List<BuildRecord> builds,
+            boolean prioritized,
+            List<ChangeId> landedReferrers) {}
 
     /** Returns this state without the closed sessions, and with no future build id below {@code minBuildId}. */
     public QueueSnapshot withNewEpoch(long minBuildId) {

@@ -174,6 +174,16 @@ final class QueueState implements QueueView {
         history.addSequence(change.getSequence(), change.getId());
     }
 
+    /** Lets the builds of each undecided change that {@code landed} references see the payload of {@code landed}. */
+    void recordLandedReferrer(Submission landed) {
+        for (ChangeId id : landed.payload().references()) {
+            PendingChange change = findUndecidedChange(id);
+            if (change != null && rulesVersion >= RulesVersion.V2) {
+                change.landedReferrers.add(landed.spec().id());
+            }
+        }
+    }
+
     void addPendingSubmission(Submission submission) {
         pendingSubmissions.put(submission.spec().id(), submission);
         pendingSubmissionBytes += HeapSizes.estimateBytes(submission);

@@ -51,6 +51,11 @@ public interface QueueView extends SequenceIndex {
     @Nullable
     LandingPause getLandingPause();
 
+    default boolean isLandingPausedFor(PendingChange change) {
+        LandingPause pause = getLandingPause();
+        return pause != null && !(pause.allowUrgent() && change.isPrioritized());
+    }
+
     MainlineView getMainline();
 
     /** Returns the heap that a coordinator needs for the pending and held changes, without their builds. */

@@ -25,7 +25,9 @@ final class SnapshotConverter {
                         change.urgent,
                         change.holdReason,
                         change.fundedBuildCount,
-                        change.getBuilds().stream().map(Build::getRecord).toList()))
+                        change.getBuilds().stream().map(Build::getRecord).toList(),
+                        change.prioritized,
+                        List.copyOf(change.landedReferrers)))
                 .toList();
         List<BuildRecord> orphanedBuilds = state.ledger.getChargedBuilds().stream()
                 .filter(build -> build.getHead().resolved && build.getHead().holdReason == null)
@@ -88,6 +90,8 @@ final class SnapshotConverter {
     private static PendingChange restoreChange(QueueSnapshot.Change stored, QueueState state) {
         PendingChange change = new PendingChange(stored.submission().spec(), stored.sequence(), stored.acceptedAtMs());
         change.urgent = stored.urgent();
+        change.prioritized = stored.prioritized();
+        change.landedReferrers.addAll(stored.landedReferrers());
         change.fundedBuildCount = stored.fundedBuildCount();
         change.holdReason = stored.holdReason();
         if (change.holdReason == null) {

@@ -29,6 +29,7 @@ final class VerdictManager {
     private final QueueState state;
     private final BuildManager builds;
     private final HoldManager holds;
+    private final MoveManager moves;
 
     /** The changes whose verdict must be re-evaluated before the transition ends. */
     private final NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
@@ -39,7 +40,12 @@ final class VerdictManager {
     VerdictManager(QueueState state, BuildManager builds) {
         this.state = state;
         this.builds = builds;
+        this.moves = new MoveManager(state, builds);
         this.holds = new HoldManager(state, builds, worklist::add);
+    }
+
+    MoveManager getMoves() {
+        return moves;
     }
 
     HoldManager getHolds() {
@@ -65,8 +71,16 @@ final class VerdictManager {
         worklist.add(change);
     }
 
-    /** Resolves, in queue order, every scheduled change whose verdict is due, and then its dependents. */
+    /** Applies the due verdicts and moves. Moves change the order of the worklist, so they wait until it is empty. */
     void evaluateScheduledChanges() {
+        do {
+            resolveDueChanges();
+            worklist.addAll(moves.applyDueMoves());
+        } while (!worklist.isEmpty());
+    }
+
+    /** Resolves, in queue order, every scheduled change whose verdict is due, and then its dependents. */
+    private void resolveDueChanges() {
         for (PendingChange change = worklist.pollFirst(); change != null; change = worklist.pollFirst()) {
             Verdict verdict = change.resolved ? null : findDueVerdict(change);
             if (verdict != null) {
@@ -93,6 +107,9 @@ final class VerdictManager {
         removeFromGraph(change, outcome.isLanded());
         state.finalCounts.merge(verdict.state(), 1L, Long::sum);
         Submission submission = state.removePendingSubmission(change.getId());
+        if (outcome.isLanded()) {
+            state.recordLandedReferrer(submission);
+        }
         state.history.addChange(
                 new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
     }
@@ -121,6 +138,8 @@ final class VerdictManager {
             holds.holdChange(
                     change,
                     state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
+        } else if (MoveManager.mayLackPrerequisite(change, verdict)) {
+            moves.clearPriority(change);
         } else {
             resolveChange(change, verdict);
         }
@@ -133,7 +152,7 @@ final class VerdictManager {
         }
         Build landingBuild = VerdictRules.findLandingBuild(change);
         if (landingBuild != null) {
-            return state.landingPause == null && state.mainline.commit == null
+            return !state.isLandingPausedFor(change) && state.mainline.commit == null
                     ? new Verdict.Landed(landingBuild.getId(), state.getFinalCount(FinalState.LANDED))
                     : null;
         }

@@ -27,6 +27,9 @@ final class RandomCommands {
     }
 
     Command generateCommand() {
+        if (queue.getRulesVersion() >= RulesVersion.V2 && random.nextInt(8) == 0) {
+            return generateVersion2Command();
+        }
         int draw = random.nextInt(100);
         if (draw < 12) {
             return generateSubmission();
@@ -52,6 +55,20 @@ final class RandomCommands {
             case 8 -> new Command.SetWorkerDrained(workerName, random.nextInt(3) == 0, "admin");
             case 9 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
             default -> new Command.OpenSession(session, workerName, random.nextInt(7));
+        };
+    }
+
+    private Command generateVersion2Command() {
+        return switch (random.nextInt(24)) {
+            case 0 -> new Command.PauseLanding("reason", "admin", true);
+            case 1, 2, 3, 4, 5, 6 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
+            case 7, 8, 9, 10, 11, 12 -> new Command.FundBuild(chooseChange(), BuildKind.HEDGE, List.of());
+            default ->
+                Command.FundBuild.createProbe(
+                        chooseChange(),
+                        Stream.generate(this::chooseChange)
+                                .limit(random.nextInt(1, 3))
+                                .toList());
         };
     }
 

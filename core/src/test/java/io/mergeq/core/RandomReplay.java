@@ -154,10 +154,7 @@ final class RandomReplay {
 
     private List<QueueEvent> applyCommand(Command command) {
         Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
-        // The first release's commands lack these fields.
-        output.accept(
-                command.toString().replace(", landsWithoutBuild=false", "").replace(", includedDependencies=[]", "")
-                        + " " + transition);
+        describeValue(command + " " + transition);
         if (!restoredMachine.applyCommand(transition.timeMs(), command).equals(transition)) {
             throw new AssertionError("the restored state machine diverges at " + command);
         }
@@ -166,6 +163,12 @@ final class RandomReplay {
 
     /** Omits the final counts, whose iteration order differs between processes. */
     private void describeState(QueueSnapshot snapshot) {
-        output.accept(snapshot.changes() + " " + snapshot.orphanedBuilds() + " " + snapshot.mainline());
+        describeValue(snapshot.changes() + " " + snapshot.orphanedBuilds() + " " + snapshot.mainline());
+    }
+
+    /** Omits the fields that the first release lacks, unless they differ from their defaults. */
+    private void describeValue(String text) {
+        output.accept(text.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
+                .replaceAll(", (includedDependencies|landedReferrers)=\\[]", ""));
     }
 }

@@ -14,7 +14,9 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Verdict;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,29 +30,37 @@ import java.util.stream.Stream;
 /** Rebuilds the queue from its events by brute force, and checks the promises against that copy. */
 final class ReferenceModel {
     private final Map<ChangeId, ChangeSpec> specs = new LinkedHashMap<>();
-    private final Map<ChangeId, List<ChangeId>> dependencies = new HashMap<>();
+    private final List<ChangeId> order = new ArrayList<>();
+    private final Set<ChangeId> urgentChanges = new HashSet<>();
+    private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
     private final Map<ChangeId, FinalState> finalStates = new HashMap<>();
     private final Map<BuildId, ModelBuild> builds = new HashMap<>();
     private final Map<BuildId, BuildReport> reports = new HashMap<>();
     private final Set<BuildId> chargedBuilds = new HashSet<>();
     private final Set<BuildId> runningBuilds = new HashSet<>();
-    private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
+    private final List<ChangeId> mainline = new ArrayList<>();
     private int budget;
-    private long mainlineLength;
-    private boolean paused;
 
-    private record ModelBuild(BuildSpec spec, List<ChangeId> dependenciesAtFunding) {}
+    private boolean paused;
+    private boolean pauseAllowsUrgent;
+
+    /** Moves update {@code dependencies}, and add to {@code overtaken} the included changes that they put behind the head. */
+    private record ModelBuild(
+            BuildSpec spec, List<ChangeId> included, Set<ChangeId> dependencies, Set<ChangeId> overtaken) {}
 
     void applyEvent(QueueEvent event) {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
             ChangeSpec spec = accepted.spec();
+            order.add(spec.id());
             idsBySequence.put(accepted.sequence(), spec.id());
-            dependencies.put(
-                    spec.id(),
-                    filterPending(specs.keySet()).stream()
-                            .filter(id -> spec.targets().stream().anyMatch(specs.get(id)::affectsTarget))
-                            .toList());
             assertThat(specs.put(spec.id(), spec)).as("earlier acceptance").isNull();
+        } else if (event instanceof QueueEvent.ChangeMoved moved) {
+            applyMove(moved);
+        } else if (event instanceof QueueEvent.UrgencyChanged urgency) {
+            urgentChanges.remove(urgency.change());
+            if (urgency.urgent()) {
+                urgentChanges.add(urgency.change());
+            }
         } else if (event instanceof QueueEvent.BuildFunded funded) {
             checkFunding(funded.build());
         } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
@@ -72,16 +82,21 @@ final class ReferenceModel {
             budget = changed.budget();
         } else if (event instanceof QueueEvent.LandingPaused || event instanceof QueueEvent.LandingResumed) {
             paused = event instanceof QueueEvent.LandingPaused;
+            pauseAllowsUrgent = event instanceof QueueEvent.LandingPaused pause && pause.allowUrgent();
         }
     }
 
     /** Checks the invariants that hold between transitions. */
     void checkInvariants(QueueView queue) {
-        assertThat(getIds(queue.getPendingChanges())).isEqualTo(filterPending(specs.keySet()));
-        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(filterPending(specs.keySet()));
+        assertThat(getIds(queue.getPendingChanges())).isEqualTo(order);
+        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(order);
+        assertThat(order)
+                .isEqualTo(filterPending(specs.keySet()).stream()
+                        .sorted(Comparator.comparing(id -> !isPrioritized(id)))
+                        .toList());
         assertThat(queue.listChangesByAuthor("other")).isEmpty();
         for (PendingChange change : queue.getPendingChanges()) {
-            assertThat(getIds(change.getDependencies())).isEqualTo(filterPending(dependencies.get(change.getId())));
+            checkEdges(change);
         }
         SlotLedger ledger = queue.getLedger();
         assertThat(ledger.getChargedBuilds().stream().map(Build::getId).collect(Collectors.toSet()))
@@ -107,46 +122,97 @@ final class ReferenceModel {
         assertThat(ledger.getFreeSlotCount())
                 .isEqualTo(Math.min(workerSlotCount, Math.max(0, budget - chargedBuilds.size())));
 
-        Set<List<Object>> runningPaths = new HashSet<>();
+        Map<List<Object>, Integer> buildCountsByPath = new HashMap<>();
         for (BuildId id : runningBuilds) {
             ModelBuild build = builds.get(id);
             BuildSpec spec = build.spec();
-            boolean refuted = spec.kind() != BuildKind.PROBE
-                    && build.dependenciesAtFunding().stream()
-                            .anyMatch(dependency ->
-                                    finalStates.containsKey(dependency) && !hasAssumedOutcome(build, dependency));
+            boolean refuted = !build.overtaken().isEmpty()
+                    || (spec.kind() == BuildKind.PROBE ? build.included() : build.dependencies())
+                            .stream()
+                                    .anyMatch(dependency -> finalStates.containsKey(dependency)
+                                            && !hasAssumedOutcome(build, dependency));
             assertThat(refuted || finalStates.containsKey(spec.head()))
                     .as("running build %s is obsolete", id)
                     .isFalse();
-            assertThat(spec.kind() == BuildKind.HEDGE
-                            || runningPaths.add(List.of(
-                                    spec.head(),
-                                    spec.kind(),
-                                    filterPending(spec.assumesLanded().listIds(idsBySequence::get)))))
-                    .as("running build %s is no duplicate", id)
-                    .isTrue();
+            assertThat(buildCountsByPath.merge(
+                            List.of(spec.head(), spec.kind(), Set.copyOf(filterPending(build.included()))),
+                            1,
+                            Integer::sum))
+                    .as("running builds with the path and kind of %s", id)
+                    .isLessThanOrEqualTo(spec.kind() == BuildKind.HEDGE ? 4 : 1);
         }
         assertThat(reports.keySet())
                 .as("builds that should have landed their heads")
                 .noneMatch(this::canLand);
     }
 
+    private void checkEdges(PendingChange change) {
+        List<ChangeId> expected = findDependencies(change.getId());
+        assertThat(getIds(change.getDependencies())).isEqualTo(expected);
+        assertThat(change.countDependencies()).isEqualTo(expected.size());
+        assertThat(getIds(change.listNearestDependencies(2)))
+                .isEqualTo(expected.subList(Math.max(0, expected.size() - 2), expected.size()));
+        for (Build build : change.getRunningBuilds()) {
+            Map<Boolean, List<ChangeId>> partition = expected.stream()
+                    .collect(Collectors.partitioningBy(builds.get(build.getId()).included()::contains));
+            assertThat(Map.of(
+                            true,
+                            getIds(build.getIncludedDependencies()),
+                            false,
+                            getIds(build.getOmittedDependencies())))
+                    .isEqualTo(partition);
+        }
+    }
+
+    private void applyMove(QueueEvent.ChangeMoved move) {
+        order.remove(move.change());
+        order.add(move.before() == null ? order.size() : order.indexOf(move.before()), move.change());
+        for (ModelBuild build : builds.values()) {
+            if (order.contains(build.spec().head())) {
+                List<ChangeId> dependencies = findDependencies(build.spec().head());
+                build.dependencies()
+                        .removeIf(id -> order.contains(id) && !build.included().contains(id));
+                build.dependencies().addAll(dependencies);
+                filterPending(build.included()).stream()
+                        .filter(id -> !dependencies.contains(id))
+                        .forEach(build.overtaken()::add);
+            }
+        }
+    }
+
+    private List<ChangeId> findDependencies(ChangeId head) {
+        return order.subList(0, order.indexOf(head)).stream()
+                .filter(id -> hasConflict(head, id))
+                .toList();
+    }
+
+    private boolean hasConflict(ChangeId first, ChangeId second) {
+        return specs.get(first).targets().stream().anyMatch(specs.get(second)::affectsTarget);
+    }
+
+    private boolean isPrioritized(ChangeId id) {
+        return urgentChanges.contains(id)
+                || order.stream().anyMatch(child -> id.equals(specs.get(child).parent()) && isPrioritized(child));
+    }
+
     private void checkFunding(BuildSpec spec) {
-        List<ChangeId> unresolved = filterPending(dependencies.get(spec.head()));
-        assertThat(builds.put(spec.id(), new ModelBuild(spec, unresolved)))
+        List<ChangeId> unresolved = findDependencies(spec.head());
+        List<ChangeId> included = spec.assumesLanded().listIds(idsBySequence::get);
+        List<ChangeId> omitted = spec.assumesNotLanded().listIds(idsBySequence::get);
+        assertThat(included)
+                .isEqualTo(unresolved.stream().filter(included::contains).toList());
+        assertThat(builds.put(spec.id(), new ModelBuild(spec, included, new HashSet<>(unresolved), new HashSet<>())))
                 .as("earlier build with this id")
                 .isNull();
         if (spec.kind() != BuildKind.PROBE) {
-            assertThat(Stream.concat(
-                            spec.assumesLanded().listIds(idsBySequence::get).stream(),
-                            spec.assumesNotLanded().listIds(idsBySequence::get).stream()))
+            assertThat(Stream.concat(included.stream(), omitted.stream()))
                     .containsExactlyInAnyOrderElementsOf(unresolved);
         }
-        assertThat(Stream.concat(spec.assumesLanded().listIds(idsBySequence::get).stream(), Stream.of(spec.head()))
+        assertThat(Stream.concat(included.stream(), Stream.of(spec.head()))
                         .map(id -> specs.get(id).parent())
                         .filter(Objects::nonNull))
                 .as("parents of the changes in the tree")
-                .noneMatch(spec.assumesNotLanded().listIds(idsBySequence::get)::contains);
+                .noneMatch(omitted::contains);
         chargedBuilds.add(spec.id());
         runningBuilds.add(spec.id());
         assertThat(chargedBuilds).hasSizeLessThanOrEqualTo(budget);
@@ -156,7 +222,12 @@ final class ReferenceModel {
         if (verdict instanceof Verdict.Landed landed) {
             assertThat(builds.get(landed.build()).spec().head()).isEqualTo(spec.id());
             assertThat(landed.build()).matches(this::canLand);
-            assertThat(landed.mainlineIndex()).isEqualTo(mainlineLength++);
+            assertThat(landed.mainlineIndex()).isEqualTo(mainline.size());
+            ModelBuild build = builds.get(landed.build());
+            assertThat(mainline.stream().skip(build.spec().mainlineLength()).filter(id -> hasConflict(spec.id(), id)))
+                    .as("conflicting changes that landed after the funding")
+                    .containsExactlyInAnyOrderElementsOf(build.included());
+            mainline.add(spec.id());
             if (spec.parent() != null) {
                 assertThat(finalStates.get(spec.parent())).isEqualTo(FinalState.LANDED);
             }
@@ -164,12 +235,13 @@ final class ReferenceModel {
             ModelBuild build = builds.get(failed.build());
             assertThat(build.spec().head()).isEqualTo(spec.id());
             assertThat(reports.get(failed.build()).result()).isEqualTo(BuildResult.FAILED);
-            assertThat(build.dependenciesAtFunding())
+            assertThat(build.dependencies())
                     .filteredOn(id -> failed.target() == null || specs.get(id).affectsTarget(failed.target()))
                     .allMatch(id -> hasAssumedOutcome(build, id));
         } else if (verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.PARENT_NOT_LANDED) {
             assertThat(finalStates.get(spec.parent())).isIn(FinalState.FAILED, FinalState.CANCELLED);
         }
+        order.remove(spec.id());
         assertThat(finalStates.put(spec.id(), verdict.state()))
                 .as("earlier final state")
                 .isNull();
@@ -177,21 +249,18 @@ final class ReferenceModel {
 
     private boolean canLand(BuildId id) {
         ModelBuild build = builds.get(id);
-        return !paused
-                && !finalStates.containsKey(build.spec().head())
+        return !finalStates.containsKey(build.spec().head())
+                && (!paused || (pauseAllowsUrgent && isPrioritized(build.spec().head())))
                 && build.spec().kind() != BuildKind.PROBE
                 && reports.get(id).result() == BuildResult.PASSED
-                && build.dependenciesAtFunding().stream().allMatch(dependency -> hasAssumedOutcome(build, dependency));
+                && build.dependencies().stream().allMatch(dependency -> hasAssumedOutcome(build, dependency));
     }
 
     private boolean hasAssumedOutcome(ModelBuild build, ChangeId dependency) {
         FinalState state = finalStates.get(dependency);
         return state != null
-                && (state == FinalState.LANDED)
-                        == build.spec()
-                                .assumesLanded()
-                                .listIds(idsBySequence::get)
-                                .contains(dependency);
+                && (state == FinalState.LANDED) == build.included().contains(dependency)
+                && !build.overtaken().contains(dependency);
     }
 
     private List<ChangeId> filterPending(Collection<ChangeId> ids) {

@@ -71,6 +71,14 @@ public sealed interface LogEvent {
     @JsonTypeName("urgency_changed")
     record UrgencyChanged(String change, boolean urgent, String actor) implements LogEvent, ChangeEvent {}
 
+    /** The change now directly precedes {@code before}, or without it is last. */
+    @JsonTypeName("change_moved")
+    record ChangeMoved(String change, @Nullable String before) implements LogEvent, ChangeEvent {
+        public ChangeMoved {
+            requirePresent("change", change);
+        }
+    }
+
     @JsonTypeName("build_funded")
     record BuildFunded(
             String build,
@@ -127,8 +135,10 @@ public sealed interface LogEvent {
     @JsonTypeName("session_closed")
     record SessionClosed(String session, String worker) implements LogEvent {}
 
+    /** {@code allowUrgent} is true or absent. */
     @JsonTypeName("landing_paused")
-    record LandingPaused(String reason, String actor) implements LogEvent {}
+    record LandingPaused(
+            String reason, String actor, @Nullable Boolean allowUrgent) implements LogEvent {}
 
     @JsonTypeName("landing_resumed")
     record LandingResumed(String actor) implements LogEvent {}

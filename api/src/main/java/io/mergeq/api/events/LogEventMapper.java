@@ -109,7 +109,7 @@ final class LogEventMapper implements QueueEventVisitor {
 
     @Override
     public void visit(QueueEvent.LandingPaused paused) {
-        result = new LogEvent.LandingPaused(paused.reason(), paused.actor());
+        result = new LogEvent.LandingPaused(paused.reason(), paused.actor(), paused.allowUrgent() ? true : null);
     }
 
     @Override
@@ -120,6 +120,11 @@ final class LogEventMapper implements QueueEventVisitor {
     @Override
     public void visit(QueueEvent.WorkerDrainChanged changed) {
         result = new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeMoved moved) {
+        result = new LogEvent.ChangeMoved(moved.change().value(), mapNullable(moved.before(), ChangeId::value));
     }
 
     @Override
@@ -170,6 +175,8 @@ final class LogEventMapper implements QueueEventVisitor {
                     mapNullable(failed.conflictsWith(), mapper));
         } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
             return new LogEvent.ChangeCancelled(mapper.apply(cancelled.change()), cancelled.actor());
+        } else if (event instanceof LogEvent.ChangeMoved moved) {
+            return new LogEvent.ChangeMoved(mapper.apply(moved.change()), mapNullable(moved.before(), mapper));
         } else if (event instanceof LogEvent.UrgencyChanged changed) {
             return new LogEvent.UrgencyChanged(mapper.apply(changed.change()), changed.urgent(), changed.actor());
         }

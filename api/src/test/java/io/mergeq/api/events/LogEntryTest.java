@@ -62,8 +62,10 @@ class LogEntryTest {
             new QueueEvent.SessionSuspicionChanged(SESSION),
             new QueueEvent.SessionClosed(SESSION),
             new QueueEvent.BudgetChanged(9, "admin"),
-            new QueueEvent.LandingPaused("release", "admin"),
+            new QueueEvent.LandingPaused("release", "admin", false),
             new QueueEvent.LandingResumed("admin"),
+            new QueueEvent.LandingPaused("incident", "admin", true),
+            new QueueEvent.ChangeMoved(CHANGE.id(), CHANGE.parent()),
             new MainlineEvent.MainlineUpdated(
                     new MainlineUpdate("c0", "c1", true, List.of("t"), false, MEMBERS, List.of())),
             new MainlineEvent.MainlineBroken(new MainlineBreakage("c1", BUILD.id(), List.of("t"))),

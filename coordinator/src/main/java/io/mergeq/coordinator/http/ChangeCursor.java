@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A position in the list of changes, which holds the pending changes and then the final ones.
  *
- * @param position the smallest sequence to list among pending changes, or the history's cursor; null for the start
+ * @param position the smallest rank to list among pending changes, or the history's cursor; null for the start
  */
 record ChangeCursor(boolean inHistory, @Nullable Long position) {
     static final ChangeCursor HISTORY_START = new ChangeCursor(true, null);
 
-    private static final Pattern FORMAT = Pattern.compile("([ph])([0-9]{1,18})?");
+    private static final Pattern FORMAT = Pattern.compile("([ph])(-?[0-9]{1,18})?");
 
     static ChangeCursor parse(@Nullable String text) {
         Matcher matcher = FORMAT.matcher(Objects.requireNonNullElse(text, "p"));

@@ -27,7 +27,9 @@ record ChangeListRoutes(QueueService service) {
     }
 
     /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
-    private record QueueRead(List<ChangeSummary> pending, long finalCount) {}
+    private record QueueRead(List<RankedChange> pending, long finalCount) {}
+
+    private record RankedChange(long rank, ChangeSummary summary) {}
 
     private ChangePage listChanges(ApiCall call) {
         call.checkParameters("state", "author", "target", "cursor", "limit");
@@ -42,11 +44,12 @@ record ChangeListRoutes(QueueService service) {
                                 .mapToLong(queue::getFinalCount)
                                 .sum()))
                 .join();
-        List<ChangeSummary> pending = read.pending();
+        List<ChangeSummary> pending =
+                read.pending().stream().map(RankedChange::summary).toList();
         if (pending.size() > limit) {
             return new ChangePage(
                     pending.subList(0, limit),
-                    new ChangeCursor(false, pending.get(limit).sequence()).toString());
+                    new ChangeCursor(false, read.pending().get(limit).rank()).toString());
         } else if (filter.state() == ChangeState.PENDING) {
             return new ChangePage(pending, null);
         } else if (pending.size() == limit) {
@@ -66,16 +69,16 @@ record ChangeListRoutes(QueueService service) {
         return new ChangeFilter(target == null ? state : ChangeState.PENDING, call.findParameter("author"), target);
     }
 
-    private static List<ChangeSummary> listPendingChanges(
+    private static List<RankedChange> listPendingChanges(
             QueueView queue, ChangeFilter filter, ChangeCursor cursor, int limit) {
         if (cursor.inHistory() || (filter.state() != null && filter.state().isFinal())) {
             return List.of();
         }
-        long firstSequence = Objects.requireNonNullElse(cursor.position(), 0L);
+        long firstRank = Objects.requireNonNullElse(cursor.position(), Long.MIN_VALUE);
         return selectChanges(queue, filter)
-                .filter(change -> change.getSequence() >= firstSequence)
+                .filter(change -> change.getRank() >= firstRank)
                 .limit(limit)
-                .map(ChangeMapper::toSummary)
+                .map(change -> new RankedChange(change.getRank(), ChangeMapper.toSummary(change)))
                 .toList();
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of the queue's state for one step of the lander.
  *
+ * @param paused whether landing is paused for a member of {@code intent}
  * @param changes the members of {@code intent}, or without one the changes that can land now
  * @param rewriteConflicts the changes that are held for {@link HoldReason#REWRITE_CONFLICT}
  */
@@ -35,10 +36,14 @@ record LandingState(
     static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
         MainlineView mainline = queue.getMainline();
         LandingIntent intent = mainline.getIntent();
-        boolean paused = queue.getLandingPause() != null;
+        boolean paused = intent != null
+                && intent.getChanges().stream()
+                        .map(queue::findPendingChange)
+                        .anyMatch(change -> change != null && queue.isLandingPausedFor(change));
         List<ChangeId> ids = intent != null
                 ? intent.getChanges()
-                : VerdictRules.findLandableChanges(queue, paused ? 0 : MAX_INTENT_SIZE).stream()
+                : VerdictRules.findLandableChanges(queue, MAX_INTENT_SIZE).stream()
+                        .takeWhile(change -> !queue.isLandingPausedFor(change))
                         .map(PendingChange::getId)
                         .toList();
         return new LandingState(

@@ -13,6 +13,7 @@ final class PlannerEvents {
     static boolean requiresRebuild(Transition transition) {
         return transition.events().stream()
                 .anyMatch(event -> event instanceof MainlineEvent.ChangeHeld
+                        || event instanceof QueueEvent.ChangeMoved
                         || event instanceof MainlineEvent.ChangeReleased
                         || event instanceof MainlineEvent.BuildsInvalidated);
     }

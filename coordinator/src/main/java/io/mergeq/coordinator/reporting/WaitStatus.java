@@ -31,7 +31,7 @@ record WaitStatus(WaitReason reason, String summary) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);
         } else if (queue.getMainline().isLanding(change.getId())) {
             return new WaitStatus(WaitReason.LANDING, "It is being pushed to the mainline.");
-        } else if (pause != null) {
+        } else if (pause != null && queue.isLandingPausedFor(change)) {
             return new WaitStatus(
                     WaitReason.PAUSED, "Builds continue, but " + pause.actor() + " paused landing: " + pause.reason());
         }

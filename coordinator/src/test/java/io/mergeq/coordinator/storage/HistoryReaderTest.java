@@ -102,7 +102,8 @@ class HistoryReaderTest {
             assertThat(oldestPage.items())
                     .extracting(LoggedEvent::event)
                     .containsExactly(
-                            new QueueEvent.LandingResumed("admin"), new QueueEvent.LandingPaused("release", "admin"));
+                            new QueueEvent.LandingResumed("admin"),
+                            new QueueEvent.LandingPaused("release", "admin", false));
             assertThat(oldestPage.nextCursor()).isNull();
         }
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     ancestors that were pending at funding, and last the head
  * @param landedReferences the {@link Payload#references} of {@code changes} that were on the mainline at funding
  * @param mainlineCommit the mainline's tip at funding, or null without a repository
+ * @param landedReferrers the changes on the mainline at funding whose {@link Payload#references} name one of {@code changes}
  */
 public record BuildRequest(
         BuildId id,
@@ -22,7 +23,9 @@ public record BuildRequest(
         List<String> targets,
         List<TreeChange> changes,
         Set<ChangeId> landedReferences,
-        @Nullable String mainlineCommit) {
+        @Nullable String mainlineCommit,
+        List<TreeChange> landedReferrers,
+        long fundedAtMs) {
     /** One change in a build's tree. */
     public record TreeChange(ChangeId id, Payload payload) {}
 
@@ -30,6 +33,19 @@ public record BuildRequest(
         targets = List.copyOf(targets);
         changes = List.copyOf(changes);
         landedReferences = Set.copyOf(landedReferences);
+        landedReferrers = List.copyOf(landedReferrers);
+    }
+
+    /** Creates a request without {@code landedReferrers} that was funded at time 0. */
+    public BuildRequest(
+            BuildId id,
+            BuildKind kind,
+            int ordinal,
+            List<String> targets,
+            List<TreeChange> changes,
+            Set<ChangeId> landedReferences,
+            @Nullable String mainlineCommit) {
+        this(id, kind, ordinal, targets, changes, landedReferences, mainlineCommit, List.of(), 0);
     }
 
     /** Creates a request of a queue without a repository. */
@@ -51,6 +67,15 @@ public record BuildRequest(
         List<TreeChange> mappedChanges = changes.stream()
                 .map(change -> new TreeChange(change.id(), mapper.apply(change.payload())))
                 .toList();
-        return new BuildRequest(id, kind, ordinal, targets, mappedChanges, landedReferences, mainlineCommit);
+        return new BuildRequest(
+                id,
+                kind,
+                ordinal,
+                targets,
+                mappedChanges,
+                landedReferences,
+                mainlineCommit,
+                landedReferrers,
+                fundedAtMs);
     }
 }

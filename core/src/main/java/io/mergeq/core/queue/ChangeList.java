@@ -12,7 +12,12 @@ public sealed interface ChangeList {
         return size() == 0;
     }
 
-    List<ChangeId> listIds(SequenceIndex index);
+    /** Returns the ids, split wherever a change has a smaller sequence than its predecessor. */
+    List<List<ChangeId>> listIdSegments(SequenceIndex index);
+
+    default List<ChangeId> listIds(SequenceIndex index) {
+        return listIdSegments(index).stream().flatMap(List::stream).toList();
+    }
 
     /** The form of rules version 1, and of every empty list. Its size is linear in the number of changes. */
     record Ids(List<ChangeId> ids) implements ChangeList {
@@ -26,8 +31,8 @@ public sealed interface ChangeList {
         }
 
         @Override
-        public List<ChangeId> listIds(SequenceIndex index) {
-            return ids;
+        public List<List<ChangeId>> listIdSegments(SequenceIndex index) {
+            return List.of(ids);
         }
 
         @Override
@@ -48,10 +53,11 @@ public sealed interface ChangeList {
         }
 
         @Override
-        public List<ChangeId> listIds(SequenceIndex index) {
+        public List<List<ChangeId>> listIdSegments(SequenceIndex index) {
             return segments.stream()
-                    .flatMapToLong(SequenceSet::streamSequences)
-                    .mapToObj(index::getChangeId)
+                    .map(segment -> segment.streamSequences()
+                            .mapToObj(index::getChangeId)
+                            .toList())
                     .toList();
         }
 

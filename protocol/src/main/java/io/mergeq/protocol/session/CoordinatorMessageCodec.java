@@ -10,6 +10,7 @@ import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.protocol.storage.ChangeCodec;
 import io.mergeq.protocol.storage.TypesProto;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Converts a {@link CoordinatorMessage} to and from protobuf. */
@@ -65,11 +66,10 @@ public final class CoordinatorMessageCodec {
                 .setId(request.id().value())
                 .setKind(TypesProto.BuildKind.valueOf(request.kind().name()))
                 .setOrdinal(request.ordinal())
-                .addAllTargets(request.targets());
-        request.changes()
-                .forEach(change -> builder.addChangesBuilder()
-                        .setId(change.id().value())
-                        .setPayload(ChangeCodec.encodePayload(change.payload())));
+                .addAllTargets(request.targets())
+                .addAllChanges(encodeChanges(request.changes()))
+                .addAllLandedReferrers(encodeChanges(request.landedReferrers()))
+                .setFundedAtMs(request.fundedAtMs());
         request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
         if (request.mainlineCommit() != null) {
             builder.setMainlineCommit(request.mainlineCommit());
@@ -83,11 +83,26 @@ public final class CoordinatorMessageCodec {
                 BuildKind.valueOf(message.getKind().name()),
                 message.getOrdinal(),
                 message.getTargetsList(),
-                message.getChangesList().stream()
-                        .map(change -> new BuildRequest.TreeChange(
-                                new ChangeId(change.getId()), ChangeCodec.decodePayload(change.getPayload())))
-                        .toList(),
+                decodeChanges(message.getChangesList()),
                 message.getLandedReferencesList().stream().map(ChangeId::new).collect(Collectors.toSet()),
-                message.hasMainlineCommit() ? message.getMainlineCommit() : null);
+                message.hasMainlineCommit() ? message.getMainlineCommit() : null,
+                decodeChanges(message.getLandedReferrersList()),
+                message.getFundedAtMs());
+    }
+
+    private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {
+        return changes.stream()
+                .map(change -> SessionProto.BuildRequest.TreeChange.newBuilder()
+                        .setId(change.id().value())
+                        .setPayload(ChangeCodec.encodePayload(change.payload()))
+                        .build())
+                .toList();
+    }
+
+    private static List<BuildRequest.TreeChange> decodeChanges(List<SessionProto.BuildRequest.TreeChange> messages) {
+        return messages.stream()
+                .map(change -> new BuildRequest.TreeChange(
+                        new ChangeId(change.getId()), ChangeCodec.decodePayload(change.getPayload())))
+                .toList();
     }
 }

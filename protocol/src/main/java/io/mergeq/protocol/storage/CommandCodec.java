@@ -77,7 +77,7 @@ public final class CommandCodec {
             }
             case PAUSE_LANDING -> {
                 var pause = message.getPauseLanding();
-                yield new Command.PauseLanding(pause.getReason(), pause.getActor());
+                yield new Command.PauseLanding(pause.getReason(), pause.getActor(), pause.getAllowUrgent());
             }
             case RESUME_LANDING ->
                 new Command.ResumeLanding(message.getResumeLanding().getActor());
@@ -219,7 +219,10 @@ public final class CommandCodec {
 
         @Override
         public void visit(Command.PauseLanding pause) {
-            message.getPauseLandingBuilder().setReason(pause.reason()).setActor(pause.actor());
+            message.getPauseLandingBuilder()
+                    .setReason(pause.reason())
+                    .setActor(pause.actor())
+                    .setAllowUrgent(pause.allowUrgent());
         }
 
         @Override

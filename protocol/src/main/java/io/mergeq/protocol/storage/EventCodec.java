@@ -35,6 +35,11 @@ public final class EventCodec {
             case CHANGE_RESOLVED ->
                 new QueueEvent.ChangeResolved(outcomeLookup.apply(
                         new ChangeId(message.getChangeResolved().getChange())));
+            case CHANGE_MOVED -> {
+                var moved = message.getChangeMoved();
+                yield new QueueEvent.ChangeMoved(
+                        new ChangeId(moved.getChange()), moved.hasBefore() ? new ChangeId(moved.getBefore()) : null);
+            }
             case BUILD_FUNDED -> new QueueEvent.BuildFunded(BuildCodec.decodeSpec(message.getBuildFunded()));
             case BUILD_CANCEL_REQUESTED -> {
                 var cancel = message.getBuildCancelRequested();
@@ -57,7 +62,7 @@ public final class EventCodec {
             }
             case LANDING_PAUSED -> {
                 var paused = message.getLandingPaused();
-                yield new QueueEvent.LandingPaused(paused.getReason(), paused.getActor());
+                yield new QueueEvent.LandingPaused(paused.getReason(), paused.getActor(), paused.getAllowUrgent());
             }
             case LANDING_RESUMED ->
                 new QueueEvent.LandingResumed(message.getLandingResumed().getActor());
@@ -93,6 +98,15 @@ public final class EventCodec {
         public void visit(QueueEvent.ChangeResolved resolved) {
             message.getChangeResolvedBuilder()
                     .setChange(resolved.outcome().spec().id().value());
+        }
+
+        @Override
+        public void visit(QueueEvent.ChangeMoved moved) {
+            var builder =
+                    message.getChangeMovedBuilder().setChange(moved.change().value());
+            if (moved.before() != null) {
+                builder.setBefore(moved.before().value());
+            }
         }
 
         @Override
@@ -136,7 +150,10 @@ public final class EventCodec {
 
         @Override
         public void visit(QueueEvent.LandingPaused paused) {
-            message.getLandingPausedBuilder().setReason(paused.reason()).setActor(paused.actor());
+            message.getLandingPausedBuilder()
+                    .setReason(paused.reason())
+                    .setActor(paused.actor())
+                    .setAllowUrgent(paused.allowUrgent());
         }
 
         @Override

@@ -23,8 +23,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Converts the pending state to and from an {@link Envelope}, one change at a time. Each build repeats the ids of its
- * dependencies, so the encoded state can be ten times larger than the state on the heap.
+ * Converts the pending state to and from an {@link Envelope}, one change at a time. Under rules version 1, each build repeats the
+ * ids of its dependencies, so the encoded state can be ten times larger than the state on the heap.
  */
 public final class SnapshotCodec {
     private static final int READ_BUFFER_BYTES = 64 << 10;
@@ -90,7 +90,8 @@ public final class SnapshotCodec {
             message.getLandingPauseBuilder()
                     .setActor(pause.actor())
                     .setReason(pause.reason())
-                    .setPausedAtMs(pause.pausedAtMs());
+                    .setPausedAtMs(pause.pausedAtMs())
+                    .setAllowUrgent(pause.allowUrgent());
         }
         snapshot.sessions().forEach(session -> message.addSessions(BuildCodec.encodeSession(session)));
         snapshot.closedSessions().forEach(session -> message.addClosedSessions(session.value()));
@@ -119,7 +120,8 @@ public final class SnapshotCodec {
                 message.getBudget(),
                 finalCounts,
                 message.hasLandingPause()
-                        ? new LandingPause(pause.getActor(), pause.getReason(), pause.getPausedAtMs())
+                        ? new LandingPause(
+                                pause.getActor(), pause.getReason(), pause.getPausedAtMs(), pause.getAllowUrgent())
                         : null,
                 message.getSessionsList().stream()
                         .map(BuildCodec::decodeSession)
@@ -137,6 +139,8 @@ public final class SnapshotCodec {
                 .setSequence(change.sequence())
                 .setAcceptedAtMs(change.acceptedAtMs())
                 .setUrgent(change.urgent())
+                .setPrioritized(change.prioritized())
+                .addAllLandedReferrers(ChangeCodec.encodeIds(change.landedReferrers()))
                 .setFundedBuildCount(change.fundedBuildCount())
                 .addAllBuilds(BuildCodec.encodeRecords(change.builds()));
         if (change.holdReason() != null) {
@@ -153,6 +157,8 @@ public final class SnapshotCodec {
                 message.getUrgent(),
                 message.hasHoldReason() ? EnumCodec.convertEnum(message.getHoldReason(), HoldReason.class) : null,
                 message.getFundedBuildCount(),
-                BuildCodec.decodeRecords(message.getBuildsList()));
+                BuildCodec.decodeRecords(message.getBuildsList()),
+                message.getPrioritized(),
+                ChangeCodec.decodeIds(message.getLandedReferrersList()));
     }
 }

@@ -12,6 +12,12 @@ final class FailureCheck implements PromiseCheck {
     /** The failures that git reports at submission, or once the dependencies are final. */
     private static final Set<String> GIT_REASONS = Set.of("merge_conflict", "empty_diff", "push_rejected");
 
+    private final LogState state;
+
+    FailureCheck(LogState state) {
+        this.state = state;
+    }
+
     @Override
     public Promise getPromise() {
         return new Promise("failures", "A change fails only on its own matching build or with its stack parent");
@@ -24,7 +30,8 @@ final class FailureCheck implements PromiseCheck {
         }
         if (GIT_REASONS.contains(reason)) {
             requireTrue(
-                    change.fundedBuildCount == 0 || change.pendingDependencies.isEmpty(),
+                    change.fundedBuildCount == 0
+                            || state.findPendingDependencies(change).isEmpty(),
                     "change %s fails with %s before its dependencies are final",
                     change,
                     reason);

@@ -31,6 +31,15 @@ final class FinalStateCheck implements PromiseCheck {
         if (event instanceof LogEvent.ChangeReleased released) {
             requireTrue(state.heldChangeIds.contains(released.change()), "change %s is not held", released.change());
         }
+        if (event instanceof LogEvent.ChangeMoved moved) {
+            requireAccepted(moved.before());
+            requireTrue(isInQueue(moved.change()), "moved change %s is not in the queue", moved.change());
+            requireTrue(
+                    moved.before() == null
+                            || (isInQueue(moved.before()) && !moved.before().equals(moved.change())),
+                    "before must be another change in the queue, got %s",
+                    String.valueOf(moved.before()));
+        }
         if (event instanceof LogEvent.BuildFunded funded) {
             funded.assumesLanded().forEach(this::requireAccepted);
             funded.assumesNotLanded().forEach(this::requireAccepted);
@@ -54,5 +63,9 @@ final class FinalStateCheck implements PromiseCheck {
 
     private void requireAccepted(@Nullable String changeId) {
         requireTrue(changeId == null || state.isKnownChange(changeId), "change %s was never accepted", changeId);
+    }
+
+    private boolean isInQueue(String changeId) {
+        return state.pendingChanges.contains(state.getChange(changeId));
     }
 }

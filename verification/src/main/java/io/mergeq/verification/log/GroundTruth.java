@@ -9,6 +9,7 @@ import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.worker.simulated.BuildModel;
 import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +26,18 @@ final class GroundTruth {
     private final Workload workload;
     private final Map<String, WorkloadChange> changes = new HashMap<>();
     private final Map<String, SimulationSpec> simulations = new HashMap<>();
+    private final Map<String, List<String>> referrersById = new HashMap<>();
 
     GroundTruth(Workload workload) {
         this.workload = workload;
-        workload.changes().forEach(change -> changes.put(change.id(), change));
+        for (WorkloadChange change : workload.changes()) {
+            changes.put(change.id(), change);
+            for (ChangeId id : change.simulation().listReferences()) {
+                referrersById
+                        .computeIfAbsent(id.value(), unused -> new ArrayList<>())
+                        .add(change.id());
+            }
+        }
     }
 
     List<WorkloadChange> getChanges() {
@@ -48,13 +57,21 @@ final class GroundTruth {
                 .flatMap(change -> getSimulation(change).listReferences().stream())
                 .filter(id -> state.isLanded(id.value()))
                 .collect(Collectors.toSet());
+        List<BuildRequest.TreeChange> landedReferrers = tree.stream()
+                .flatMap(change -> referrersById.getOrDefault(change.id().value(), List.of()).stream())
+                .filter(state::isLanded)
+                .map(id -> new BuildRequest.TreeChange(new ChangeId(id), EMPTY_PAYLOAD))
+                .toList();
         BuildRequest request = new BuildRequest(
                 new BuildId(0),
                 build.kind,
                 build.head.fundedBuildCount,
                 getChange(build.head.id).targets(),
                 tree,
-                landedReferences);
+                landedReferences,
+                null,
+                landedReferrers,
+                Math.round(build.fundedAtS * 1000));
         return BuildModel.computeBuild(request, this::getSimulation);
     }
 

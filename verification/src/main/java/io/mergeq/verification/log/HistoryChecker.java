@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one complete event log in a single pass, up to its first violation. The time per event is proportional to the
- * dependencies, dependents and running builds of the change that it concerns. An instance is confined to one thread.
+ * running builds and to the conflicts of the change that it concerns. An instance is confined to one thread.
  */
 public final class HistoryChecker {
     private final LogState state = new LogState();
@@ -33,12 +33,12 @@ public final class HistoryChecker {
     private HistoryChecker(@Nullable Workload workload, RunConditions conditions) {
         truth = workload == null ? null : new GroundTruth(workload);
         checks.add(new FinalStateCheck(state));
-        checks.add(new LandingCheck());
+        checks.add(new LandingCheck(state));
         checks.add(
                 new BudgetCheck(state, workload == null ? 0 : workload.header().budget(), !conditions.isCluster()));
         checks.add(new RefutationCheck(state, conditions.toleranceS()));
         checks.add(new SlotCheck(state));
-        checks.add(new FailureCheck());
+        checks.add(new FailureCheck(state));
         checks.add(new LogFormatCheck(state, conditions.toleranceS(), truth == null));
         if (truth != null) {
             checks.add(new WorkloadCheck(state, truth, conditions));
@@ -100,6 +100,10 @@ public final class HistoryChecker {
             resolveChange(cancelled.change(), FinalState.CANCELLED, (check, change) -> {});
         } else if (event instanceof LogEvent.ChangeHeld held && state.heldChangeIds.add(held.change())) {
             resolveChange(held.change(), FinalState.CANCELLED, (check, change) -> {});
+        } else if (event instanceof LogEvent.ChangeMoved moved) {
+            state.moveChange(
+                    state.getChange(moved.change()), moved.before() == null ? null : state.getChange(moved.before()));
+            runChecks(PromiseCheck::afterMove);
         } else if (event instanceof LogEvent.ChangeReleased released) {
             state.releaseChange(released.change(), released.targets());
         } else if (event instanceof LogEvent.BuildsInvalidated invalidated) {
@@ -134,7 +138,7 @@ public final class HistoryChecker {
         Set<LoggedChange> included =
                 event.assumesLanded().stream().map(state::getChange).collect(Collectors.toSet());
         Stream<LoggedChange> excluded = kind == BuildKind.PROBE
-                ? head.pendingDependencies.stream().filter(dependency -> !included.contains(dependency))
+                ? state.findPendingDependencies(head).stream().filter(dependency -> !included.contains(dependency))
                 : event.assumesNotLanded().stream().map(state::getChange);
         LoggedBuild build =
                 new LoggedBuild(event.build(), head, kind, state.nowS, included, excluded.collect(Collectors.toSet()));

@@ -25,6 +25,8 @@ final class IntentCheck {
         } else if (event instanceof LogEvent.LandingBegun begun) {
             requireTrue(openMembers.isEmpty(), "intent %s begins while %s are landing", begun.intent(), openMembers);
             openMembers.addAll(begun.changes());
+        } else if (event instanceof LogEvent.ChangeMoved moved) {
+            requireTrue(openMembers.isEmpty(), "change %s moves while %s are landing", moved.change(), openMembers);
         } else if (event instanceof LogEvent.LandingAbandoned) {
             openMembers.clear();
         } else if (event instanceof LogEvent.ChangeLanded landed) {

@@ -13,7 +13,12 @@ import java.util.Set;
 /** P2: each path covers exactly the pending dependencies, and the path of a landing build came true. */
 final class LandingCheck implements PromiseCheck {
     private final IntentCheck intents = new IntentCheck();
+    private final LogState state;
     private long nextMainlineIndex;
+
+    LandingCheck(LogState state) {
+        this.state = state;
+    }
 
     @Override
     public Promise getPromise() {
@@ -35,7 +40,7 @@ final class LandingCheck implements PromiseCheck {
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        Set<LoggedChange> dependencies = build.head.pendingDependencies;
+        Set<LoggedChange> dependencies = state.findPendingDependencies(build.head);
         requireTrue(
                 Collections.disjoint(build.included, build.excluded),
                 "build %s assumes both outcomes of a dependency",
@@ -55,6 +60,16 @@ final class LandingCheck implements PromiseCheck {
                 ancestors.add(parent);
             }
             requireTrue(build.included.containsAll(ancestors), "probe %s must include its pending ancestors", build);
+        }
+    }
+
+    @Override
+    public void afterMove() {
+        for (LoggedChange change : state.pendingChanges) {
+            requireTrue(
+                    change.parent == null || !change.parent.isPending() || change.parent.rank < change.rank,
+                    "change %s is moved ahead of its stack parent",
+                    change);
         }
     }
 

@@ -4,6 +4,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The queue as the events so far describe it. Dependencies are derived from targets, not taken from the log. */
 final class LogState {
@@ -27,6 +32,8 @@ final class LogState {
 
     /** The head of every check of the mainline. */
     private final LoggedChange mainline = new LoggedChange(ChangeId.MAINLINE.value(), List.of(), null);
+
+    private long nextRank;
 
     boolean isKnownChange(String id) {
         return changes.containsKey(id) || id.equals(mainline.id);
@@ -48,27 +55,42 @@ final class LogState {
     }
 
     void addChange(LoggedChange change) {
-        change.pendingDependencies.addAll(
-                change.targets.contains(ChangeSpec.ALL_TARGETS)
-                        ? pendingChanges
-                        : getPendingChanges(ChangeSpec.ALL_TARGETS));
-        for (String target : change.targets) {
-            change.pendingDependencies.addAll(getPendingChanges(target));
-            getPendingChanges(target).add(change);
-        }
-        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.add(change));
+        change.rank = nextRank++;
+        change.targets.forEach(target -> getPendingChanges(target).add(change));
         changes.put(change.id, change);
         pendingChanges.add(change);
+    }
+
+    Set<LoggedChange> findPendingDependencies(LoggedChange change) {
+        return findConflicts(change, other -> other.rank < change.rank);
+    }
+
+    /** Moves {@code change} directly ahead of {@code successor}, or to the tail, and updates the builds' assumptions. */
+    void moveChange(LoggedChange change, @Nullable LoggedChange successor) {
+        Set<LoggedChange> oldDependencies = findPendingDependencies(change);
+        List<LoggedChange> order = new ArrayList<>(pendingChanges);
+        order.remove(change);
+        order.add(successor == null ? order.size() : order.indexOf(successor), change);
+        order.forEach(other -> other.rank = nextRank++);
+        pendingChanges.clear();
+        pendingChanges.addAll(order);
+        Set<LoggedChange> passedChanges =
+                findConflicts(change, other -> oldDependencies.contains(other) != (other.rank < change.rank));
+        Stream<LoggedBuild> finishedBuilds = pendingChanges.stream().flatMap(head -> head.finishedBuilds.stream());
+        Stream.concat(chargedBuilds.values().stream(), finishedBuilds).forEach(build -> {
+            if (build.head == change) {
+                passedChanges.forEach(build::reverseEdge);
+            } else if (passedChanges.contains(build.head)) {
+                build.reverseEdge(change);
+            }
+        });
     }
 
     void resolveChange(LoggedChange change, FinalState finalState) {
         change.finalState = finalState;
         pendingChanges.remove(change);
         change.targets.forEach(target -> getPendingChanges(target).remove(change));
-        change.pendingDependencies.forEach(dependency -> dependency.pendingDependents.remove(change));
-        change.pendingDependents.forEach(dependent -> dependent.pendingDependencies.remove(change));
-        change.pendingDependencies.clear();
-        change.pendingDependents.clear();
+
         change.finishedBuilds.clear();
     }
 
@@ -112,6 +134,14 @@ final class LogState {
                 && build.ordinal >= build.head.invalidatedBuildCount) {
             build.head.finishedBuilds.add(build);
         }
+    }
+
+    private Set<LoggedChange> findConflicts(LoggedChange change, Predicate<LoggedChange> filter) {
+        Stream<LoggedChange> conflicts = change.targets.contains(ChangeSpec.ALL_TARGETS)
+                ? pendingChanges.stream()
+                : Stream.concat(change.targets.stream(), Stream.of(ChangeSpec.ALL_TARGETS))
+                        .flatMap(target -> getPendingChanges(target).stream());
+        return conflicts.filter(filter).collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private Set<LoggedChange> getPendingChanges(String target) {

@@ -4,6 +4,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class LoggedBuild {
 
     /** The changes that the build assumes not to land; for a probe, the pending dependencies that it omits. */
     final Set<LoggedChange> excluded;
+
+    /** The included changes that a move put behind the head. No outcome makes the assumption about them hold. */
+    final Set<LoggedChange> overtaken = new HashSet<>();
 
     /** What the build model gives for this build, if the workload is known. */
     @Nullable
@@ -47,7 +51,18 @@ final class LoggedBuild {
         this.fundedAtS = fundedAtS;
         this.ordinal = head.fundedBuildCount;
         this.included = Set.copyOf(included);
-        this.excluded = Set.copyOf(excluded);
+        this.excluded = new HashSet<>(excluded);
+    }
+
+    /** Records that a move has reversed the order of the head and {@code other}, which conflict. */
+    void reverseEdge(LoggedChange other) {
+        if (included.contains(other)) {
+            overtaken.add(other);
+        } else if (other.rank < head.rank) {
+            excluded.add(other);
+        } else {
+            excluded.remove(other);
+        }
     }
 
     /** Returns whether every change that the build assumes an outcome for is final with that outcome. */
@@ -57,7 +72,8 @@ final class LoggedBuild {
 
     /** Like {@link #matchesOutcomes}, but only for the changes that affect {@code target}. */
     boolean matchesOutcomesOn(String target) {
-        return included.stream().allMatch(change -> change.isLanded() || !change.affectsTarget(target))
+        return overtaken.stream().noneMatch(change -> change.affectsTarget(target))
+                && included.stream().allMatch(change -> change.isLanded() || !change.affectsTarget(target))
                 && excluded.stream()
                         .allMatch(change -> change.isFinalWithoutLanding() || !change.affectsTarget(target));
     }

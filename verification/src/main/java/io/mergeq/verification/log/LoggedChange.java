@@ -14,14 +14,15 @@ final class LoggedChange {
     final String id;
     final Set<String> targets;
     final @Nullable LoggedChange parent;
-    final Set<LoggedChange> pendingDependencies = new LinkedHashSet<>();
-    final Set<LoggedChange> pendingDependents = new LinkedHashSet<>();
 
     /** The builds of this head that hold a slot and have no cancel request. */
     final Set<LoggedBuild> runningBuilds = new LinkedHashSet<>();
 
     /** The finished builds of this head, while it is pending. */
     final List<LoggedBuild> finishedBuilds = new ArrayList<>();
+
+    /** Increases along the queue. */
+    long rank;
 
     int fundedBuildCount;
     int invalidatedBuildCount;

@@ -28,5 +28,8 @@ interface PromiseCheck {
 
     default void onChangeFailed(LoggedChange change, String reason) {}
 
+    /** Unlike the other callbacks, sees the state after its event. */
+    default void afterMove() {}
+
     default void onLogEnd() {}
 }

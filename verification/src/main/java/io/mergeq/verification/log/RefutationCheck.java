@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.FinalState;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * P5. The log does not delimit transitions, so a transition is taken to have ended at the next acceptance, funding or
@@ -44,20 +45,15 @@ final class RefutationCheck implements PromiseCheck {
 
     @Override
     public void onChangeResolved(LoggedChange change, FinalState finalState) {
-        if (refutedBuilds.isEmpty()) {
-            firstRefutedAtS = state.nowS;
-        }
-        refutedBuilds.addAll(change.runningBuilds);
-        for (LoggedChange dependent : change.pendingDependents) {
-            for (LoggedBuild build : dependent.runningBuilds) {
-                boolean isRefuted = finalState == FinalState.LANDED
+        addRefutedBuilds(build -> build.head == change
+                || (finalState == FinalState.LANDED
                         ? build.kind != BuildKind.PROBE && build.excluded.contains(change)
-                        : build.included.contains(change);
-                if (isRefuted) {
-                    refutedBuilds.add(build);
-                }
-            }
-        }
+                        : build.included.contains(change)));
+    }
+
+    @Override
+    public void afterMove() {
+        addRefutedBuilds(build -> !build.overtaken.isEmpty());
     }
 
     @Override
@@ -68,6 +64,17 @@ final class RefutationCheck implements PromiseCheck {
     @Override
     public void onLogEnd() {
         requireAllCancelled();
+    }
+
+    private void addRefutedBuilds(Predicate<LoggedBuild> isRefuted) {
+        if (refutedBuilds.isEmpty()) {
+            firstRefutedAtS = state.nowS;
+        }
+        for (LoggedBuild build : state.chargedBuilds.values()) {
+            if (build.cancelRequestedAtS == null && isRefuted.test(build)) {
+                refutedBuilds.add(build);
+            }
+        }
     }
 
     private void requireAllCancelled() {

@@ -5,6 +5,7 @@ import static io.mergeq.verification.log.ViolationException.requireTrue;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,8 +68,7 @@ final class SlotCheck implements PromiseCheck {
         requireTrue(state.chargedBuilds.containsKey(buildId), "build %s holds no slot", buildId);
     }
 
-    private static boolean haveSamePath(LoggedBuild first, LoggedBuild second) {
-        return first.head.pendingDependencies.stream()
-                .allMatch(change -> first.included.contains(change) == second.included.contains(change));
+    private static boolean haveSamePath(LoggedBuild funded, LoggedBuild running) {
+        return running.included.containsAll(funded.included) && Collections.disjoint(running.included, funded.excluded);
     }
 }

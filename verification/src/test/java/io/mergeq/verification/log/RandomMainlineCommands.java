@@ -37,6 +37,11 @@ final class RandomMainlineCommands {
     }
 
     Command generateCommand() {
+        if (random.nextInt(10) == 0) {
+            return random.nextBoolean()
+                    ? new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin")
+                    : Command.FundBuild.createProbe(chooseChange(), List.of(chooseChange()));
+        }
         int draw = random.nextInt(100);
         if (draw < 8) {
             ChangeId parent = random.nextInt(3) == 0 ? chooseChange() : null;

@@ -59,6 +59,16 @@ public final class BuildModel {
                 }
             }
         }
+        // A conflict is symmetric: if its change has landed first, it fails the change that it names.
+        for (BuildRequest.TreeChange referrer : request.landedReferrers()) {
+            for (Defect defect : getSpec.apply(referrer).defects()) {
+                if (buildsTarget(request, defect.target())
+                        && request.changes().stream()
+                                .anyMatch(change -> change.id().value().equals(defect.with()))) {
+                    defects.add(defect);
+                }
+            }
+        }
         defects.sort(DETECTION_ORDER);
         return defects;
     }

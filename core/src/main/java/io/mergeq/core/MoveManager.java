@@ -1,0 +1,129 @@
+package io.mergeq.core;
+
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.SequenceSet;
+import io.mergeq.core.queue.Verdict;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps the urgent changes and their stack ancestors ahead of all others. Each of the two groups is in order of sequence.
+ *
+ * <p>A move reverses the edges with the conflicting changes that it passes. A build that includes a change which now follows
+ * its head is refuted, and a build that lacks a new dependency assumes that this dependency does not land.
+ */
+final class MoveManager {
+    /** The actor of an urgency that the state machine clears. No user may have this name. */
+    private static final String SYSTEM_ACTOR = "(mergeq)";
+
+    private final QueueState state;
+    private final BuildManager builds;
+
+    MoveManager(QueueState state, BuildManager builds) {
+        this.state = state;
+        this.builds = builds;
+    }
+
+    void setUrgent(PendingChange change, boolean urgent, String actor) {
+        change.urgent = urgent;
+        state.graph.orderStale = true;
+        state.events.add(new QueueEvent.UrgencyChanged(change.getId(), urgent, actor));
+    }
+
+    /**
+     * Applies the moves that the urgencies call for, and returns the changes whose verdict may have become due. Moves wait while
+     * a landing intent is open, because its members must not gain a dependency.
+     */
+    Set<PendingChange> applyDueMoves() {
+        if (!state.graph.orderStale || state.mainline.intent != null || state.rulesVersion < RulesVersion.V2) {
+            return Set.of();
+        }
+        state.graph.orderStale = false;
+        NavigableSet<PendingChange> current = new TreeSet<>(Comparator.comparingLong(PendingChange::getSequence));
+        NavigableSet<PendingChange> expected = new TreeSet<>(current.comparator());
+        for (PendingChange change : state.graph.getChanges()) {
+            if (change.prioritized) {
+                current.add(change);
+            }
+            PendingChange ancestor = change.urgent ? change : null;
+            while (ancestor != null && expected.add(ancestor)) {
+                ancestor = ancestor.pendingParent;
+            }
+        }
+        // In these orders, no change passes a stack ancestor or descendant.
+        Set<PendingChange> affectedChanges = new LinkedHashSet<>();
+        for (PendingChange change : current.descendingSet()) {
+            if (!expected.contains(change)) {
+                moveChange(change, false, affectedChanges);
+            }
+        }
+        for (PendingChange change : expected) {
+            if (!change.prioritized) {
+                moveChange(change, true, affectedChanges);
+            }
+        }
+        return affectedChanges;
+    }
+
+    /** Returns whether {@code change} may have failed only because it needs an earlier change that it was moved ahead of. */
+    static boolean mayLackPrerequisite(PendingChange change, Verdict verdict) {
+        if (!change.prioritized
+                || !(verdict instanceof Verdict.Failed failed)
+                || failed.reason() != FailureReason.BUILD_FAILED) {
+            return false;
+        }
+        String target = Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS);
+        return change.getDependents().stream()
+                .anyMatch(other -> other.getSequence() < change.getSequence()
+                        && other.getSpec().affectsTarget(target));
+    }
+
+    /** Clears the urgency of {@code root} and its stack descendants, so that they move back. */
+    void clearPriority(PendingChange root) {
+        NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
+        for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
+            if (change.urgent) {
+                setUrgent(change, false, SYSTEM_ACTOR);
+            }
+            worklist.addAll(change.pendingChildren);
+        }
+    }
+
+    private void moveChange(PendingChange change, boolean prioritized, Set<PendingChange> affectedChanges) {
+        long rank = change.computeRank(prioritized);
+        List<PendingChange> passedChanges = prioritized
+                ? change.getDependencies().stream()
+                        .filter(other -> other.getRank() > rank)
+                        .toList()
+                : change.getDependents().stream()
+                        .filter(other -> other.getRank() < rank)
+                        .toList();
+        PendingChange successor = state.graph.moveChange(change, prioritized);
+        state.events.add(new QueueEvent.ChangeMoved(change.getId(), successor == null ? null : successor.getId()));
+        if (prioritized) {
+            reverseEdges(List.of(change), passedChanges);
+        } else {
+            reverseEdges(passedChanges, List.of(change));
+        }
+        affectedChanges.add(change);
+        affectedChanges.addAll(passedChanges);
+    }
+
+    /** Updates the builds after each of {@code dependencies} has come ahead of each of {@code dependents}. */
+    private void reverseEdges(List<PendingChange> dependencies, List<PendingChange> dependents) {
+        SequenceSet sequences = PendingChange.collectSequences(dependencies);
+        for (PendingChange dependent : dependents) {
+            dependencies.forEach(dependency -> builds.refuteBuilds(dependency, dependent, false));
+            if (dependent.fundedBuildCount > 0) {
+                dependent.getBuilds().forEach(build -> build.addDependencies(sequences));
+                state.graph.omissions.addOmissions(dependent, dependencies);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MoveTest {
+    private final TestQueue queue = new TestQueue();
+
+    MoveTest() {
+        Stream.of("a", "b", "fix").forEach(id -> queue.submitChange(id, "t"));
+    }
+
+    @Test
+    void urgentChangeLandsFirstAndRefutesTheBuildsThatLackIt() {
+        BuildSpec overtakenBuild = queue.fundPath("a");
+        queue.finishBuild(queue.fundPath("b"), BuildResult.PASSED);
+        BuildSpec oldPath = queue.fundPath("fix");
+
+        assertThat(setUrgent("fix", true)).contains(new QueueEvent.ChangeMoved(new ChangeId("fix"), new ChangeId("a")));
+        assertThat(queue.getDependencies("b")).containsExactly("fix", "a");
+        assertThat(queue.findCancelReason(oldPath)).isEqualTo(CancelReason.REFUTED);
+        assertThat(queue.findCancelReason(overtakenBuild)).isNull();
+        queue.assertRejected(
+                TestQueue.createFunding("a", BuildKind.SPECULATIVE, "fix"), Rejection.Reason.DUPLICATE_BUILD);
+        assertThat(queue.createBuildRequest(queue.fundPath("b")).changes())
+                .map(BuildRequest.TreeChange::id)
+                .isEqualTo(TestQueue.createIds("fix", "a", "b"));
+
+        queue.landChange("fix");
+        assertThat(queue.findCancelReason(overtakenBuild)).isEqualTo(CancelReason.REFUTED);
+        queue.landChange("a");
+        assertThat(queue.findVerdict("b")).isNull();
+    }
+
+    @Test
+    void requestNamesTheLandedChangeThatReferencesItsHead() {
+        setUrgent("fix", true);
+        queue.landChange("fix");
+
+        assertThat(queue.createBuildRequest(queue.fundPath("a")).landedReferrers())
+                .map(BuildRequest.TreeChange::id)
+                .isEqualTo(TestQueue.createIds("fix"));
+    }
+
+    @Test
+    void ancestorsMoveWithTheChangeAndReturnWithIt() {
+        queue.submitStackedChange("child", "fix", "t");
+
+        setUrgent("child", true);
+        assertThat(queue.getView().getPendingChanges()).hasToString("[fix, child, a, b]");
+        queue.cancelChange("child");
+        assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix]");
+    }
+
+    @Test
+    void clearingTheUrgencyLandsTheOvertakenChangeFromItsEarlierBuild() {
+        BuildSpec build = queue.fundPath("a");
+        setUrgent("fix", true);
+        queue.finishBuild(build, BuildResult.PASSED);
+        assertThat(queue.findVerdict("a")).isNull();
+
+        setUrgent("fix", false);
+
+        assertThat(queue.findVerdict("a")).isInstanceOf(Verdict.Landed.class);
+    }
+
+    @Test
+    void failingUrgentChangeMovesBackBecauseItMayNeedAnOvertakenChange() {
+        setUrgent("fix", true);
+        queue.runFailingBuilds("fix", 2, "t");
+
+        queue.failChange("fix");
+
+        assertThat(queue.getView().getPendingChanges())
+                .hasToString("[a, b, fix]")
+                .noneMatch(PendingChange::isUrgent);
+        Stream.of("a", "b", "fix").forEach(queue::landChange);
+    }
+
+    @Test
+    void pauseCanLetOnlyUrgentChangesLand() {
+        queue.applyCommand(new Command.PauseLanding("incident", "admin"));
+        setUrgent("fix", true);
+        Stream.of("fix", "a").forEach(id -> queue.finishBuild(queue.fundPath(id), BuildResult.PASSED));
+        assertThat(queue.findVerdict("fix")).isNull();
+
+        queue.applyCommand(new Command.PauseLanding("incident", "admin", true));
+        assertThat(queue.getView().getPendingChanges()).hasToString("[a, b]");
+        setUrgent("a", true);
+        assertThat(queue.getView().getPendingChanges()).hasToString("[b]");
+    }
+
+    private List<QueueEvent> setUrgent(String id, boolean urgent) {
+        return queue.applyCommand(new Command.SetChangeUrgent(new ChangeId(id), urgent, "admin"));
+    }
+}
