@@ -12,6 +12,7 @@
     <module>core</module>
     <module>planner</module>
     <module>config</module>
+    <module>sandbox</module>
     <module>git</module>
     <module>event-loop</module>
     <module>protocol</module>

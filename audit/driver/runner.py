@@ -53,7 +53,8 @@ def prepare_repository(remote: Remote, directory: Path) -> list[object]:
     remote.create_repository()
     (directory / "executions").mkdir()
     command = shlex.join(["bash", str(Path(__file__).with_name("build.sh")), str(directory)])
-    return ["--repository", remote.url, "--build-command", command]
+    sandbox_flags = ["--sandbox-read", Path(__file__).parent, "--sandbox-write", directory]
+    return ["--repository", remote.url, "--build-command", command, *sandbox_flags]
 
 
 def create_context(options: Options, scenario: Scenario, record: Record) -> Context:

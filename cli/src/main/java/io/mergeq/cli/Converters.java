@@ -1,6 +1,7 @@
 package io.mergeq.cli;
 
 import io.mergeq.config.HostPort;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.Values;
 import io.mergeq.planner.Policy;
 import java.nio.file.Path;
@@ -78,6 +79,12 @@ public final class Converters {
     public static final class RepositoryUrl extends ParsingConverter<String> {
         RepositoryUrl() {
             super(text -> Values.parseRepositoryUrl(text, Path.of("")));
+        }
+    }
+
+    public static final class SandboxVariable extends ParsingConverter<String> {
+        SandboxVariable() {
+            super(SandboxConfig::parseVariable);
         }
     }
 }

@@ -32,7 +32,7 @@ class BranchSubmissionIT {
             remote.createBranch(branch, Map.of(branch, "1"));
         }
         // The analysis of the first branch takes longer than a coordinator holds one request.
-        String targetCommand = "if [ -e lib/slow ] && mkdir ../delayed; then sleep 3; fi; cat graph";
+        String targetCommand = "if [ -e lib/slow ] && mkdir ~/delayed; then sleep 3; fi; cat graph";
 
         try (ProcessCluster cluster = ProcessCluster.start(
                 directory.resolve("cluster"),

@@ -12,6 +12,7 @@ import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.Timings;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.testing.TestRemote;
@@ -49,7 +50,8 @@ class RealBuildsIT {
         // With an unreadable directory in PATH, the shell reports "Permission denied" instead of "not found".
         remote.createBranch(
                 "call", Map.of("main.sh", "seq 1000000; printf '\\033[31m错误\\033[0m\\007\\r\\n'; PATH=. greet\n"));
-        try (ProcessCluster cluster = startCluster(3, ". ./library.sh; . ./main.sh", Timings.DEFAULT)) {
+        try (ProcessCluster cluster =
+                startCluster(3, ". ./library.sh; . ./main.sh", Timings.DEFAULT, SandboxConfig.DEFAULT)) {
             cluster.runCommand("submit", "--id", "rename", "--ref", "rename").assertSuccess();
             cluster.runCommand("submit", "--id", "call", "--ref", "call", "--wait")
                     .assertExitStatus(ExitStatus.NEGATIVE_RESULT);
@@ -84,7 +86,8 @@ class RealBuildsIT {
                 cd '%s'
                 if mkdir first; then kill -STOP $(cat "${MERGEQ_TARGETS_FILE%%/builds/*}/process.lock"); exit 0; fi
                 until [ -e release ]; do sleep 0.1; done; exit 1""".formatted(directory);
-        try (ProcessCluster cluster = startCluster(1, command, SHORT_LEASES)) {
+        try (ProcessCluster cluster =
+                startCluster(1, command, SHORT_LEASES, SandboxConfig.of(SandboxConfig.Type.NONE))) {
             QueueClient client = cluster.createClient();
             cluster.runCommand("submit", "--id", "change", "--ref", "change").assertSuccess();
             ProcessCluster.waitUntil(
@@ -118,13 +121,14 @@ class RealBuildsIT {
         return new QueueClient(new ClientConfig(urls, config.token(), config.tls()));
     }
 
-    private ProcessCluster startCluster(int coordinatorCount, String command, Timings timings) throws IOException {
+    private ProcessCluster startCluster(int coordinatorCount, String command, Timings timings, SandboxConfig sandbox)
+            throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
         cluster.writeLocalCluster(
                 ClusterDefinition.createOnFreePorts(coordinatorCount, 4)
                         .withRepository(
                                 RepositoryConfig.of(remote.getUrl()),
-                                new BuildConfig(remote.getUrl(), command, CommandProcess.TIMEOUT)),
+                                new BuildConfig(remote.getUrl(), command, CommandProcess.TIMEOUT, sandbox)),
                 2);
         cluster.writeTimings(timings);
         return ProcessCluster.start(cluster.root());

@@ -5,24 +5,30 @@ import java.time.Duration;
 /**
  * How a worker builds the changes of a git repository.
  *
- * @param repositoryUrl a git URL or an absolute path
+ * @param repositoryUrl a git URL or an absolute path, without a credential that can push
  * @param command a shell command whose exit status 0 means that the build passed
  * @param timeout how long one build may take
  */
-public record BuildConfig(String repositoryUrl, String command, Duration timeout) {
+public record BuildConfig(String repositoryUrl, String command, Duration timeout, SandboxConfig sandbox) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
+
+    public BuildConfig(String repositoryUrl, String command, Duration timeout) {
+        this(repositoryUrl, command, timeout, SandboxConfig.DEFAULT);
+    }
 
     static BuildConfig read(YamlSection section) {
         return new BuildConfig(
                 section.requireRepositoryUrl("repository_url"),
                 section.requireValue("command", Values::parseCommand),
-                section.findValue("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT));
+                section.findValue("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT),
+                SandboxConfig.readField(section));
     }
 
     YamlDocument toYaml() {
         return new YamlDocument()
                 .putField("repository_url", repositoryUrl)
                 .putField("command", command)
-                .putField("timeout", timeout);
+                .putField("timeout", timeout)
+                .putField("sandbox", sandbox.toYaml());
     }
 }

@@ -21,7 +21,6 @@ public record ClusterDefinition(
         int budget,
         Optional<String> policy,
         Token peerToken,
-        Token workerToken,
         Token administratorToken,
         List<ServerTls> serverTls,
         Optional<RepositoryConfig> repository,
@@ -52,7 +51,6 @@ public record ClusterDefinition(
                 policy,
                 Token.generate(),
                 Token.generate(),
-                Token.generate(),
                 List.of(),
                 Optional.empty(),
                 Optional.empty());
@@ -80,7 +78,6 @@ public record ClusterDefinition(
                 budget,
                 policy,
                 peerToken,
-                workerToken,
                 administratorToken,
                 List.copyOf(issued),
                 repository,
@@ -95,7 +92,6 @@ public record ClusterDefinition(
                 budget,
                 policy,
                 peerToken,
-                workerToken,
                 administratorToken,
                 serverTls,
                 Optional.of(repository),
@@ -117,9 +113,14 @@ public record ClusterDefinition(
                 policy,
                 Timings.DEFAULT,
                 Limits.DEFAULT,
-                new Credentials(peerToken, workerToken.computeHash(), UserDirectory.of(List.of(administrator))),
+                Credentials.of(peerToken, List.of(administrator)),
                 serverTls.isEmpty() ? Optional.empty() : Optional.of(serverTls.get(index)),
                 repository);
+    }
+
+    /** Returns an initial token of {@code name}, which any revocation of that name covers. */
+    public Token createToken(WorkerCredential.Kind kind, String name) {
+        return new WorkerCredential(kind, name, 0).createToken(peerToken);
     }
 
     public WorkerConfig createWorkerConfig(String name, int slots, Path dataDirectory) {
@@ -129,7 +130,7 @@ public record ClusterDefinition(
                 slots,
                 peers.stream().map(Peer::grpcAddress).toList(),
                 dataDirectory,
-                workerToken,
+                createToken(WorkerCredential.Kind.WORKER, name),
                 findClientTls(),
                 build);
     }

@@ -1,13 +1,44 @@
 package io.mergeq.config;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
-/** What a coordinator needs to authenticate its callers. The only secret is the token that it presents to its peers. */
-public record Credentials(Token peerToken, TokenHash workerTokenHash, UserDirectory users) {
+/**
+ * What a coordinator needs to authenticate its callers.
+ *
+ * @param peerToken the only secret: the coordinator presents it to its peers, and signs the tokens of workers with it
+ * @param sharedWorkerTokenHash present until every worker of an upgraded cluster has a token of its own
+ * @param revocationTimesMs supplies the current content of the {@link RevocationsFile}
+ */
+public record Credentials(
+        Token peerToken,
+        Optional<TokenHash> sharedWorkerTokenHash,
+        UserDirectory users,
+        Supplier<Map<String, Long>> revocationTimesMs) {
+    public static Credentials of(Token peerToken, List<User> users) {
+        return new Credentials(peerToken, Optional.empty(), UserDirectory.of(users), Map::of);
+    }
 
     public boolean isWorkerToken(String token) {
-        return new Token(token).computeHash().equals(workerTokenHash);
+        return findWorkerCredential(token).isPresent();
+    }
+
+    /** Returns what {@code token} states, if it is authentic and not revoked. */
+    public Optional<WorkerCredential> findWorkerCredential(String token) {
+        TokenHash hash = new Token(token).computeHash();
+        if (sharedWorkerTokenHash.equals(Optional.of(hash))) {
+            return Optional.of(WorkerCredential.SHARED);
+        }
+        return WorkerCredential.parseToken(new Token(token))
+                .filter(credential ->
+                        credential.createToken(peerToken).computeHash().equals(hash) && !isRevoked(credential));
+    }
+
+    public boolean isRevoked(WorkerCredential credential) {
+        return credential.issuedAtMs() <= revocationTimesMs.get().getOrDefault(credential.subject(), Long.MIN_VALUE);
     }
 
     public Optional<User> findUser(String token) {
@@ -15,16 +46,20 @@ public record Credentials(Token peerToken, TokenHash workerTokenHash, UserDirect
     }
 
     static Credentials read(YamlSection section) {
+        Path usersFile = section.requirePath("users_file");
+        ReloadingFile<Map<String, Long>> revocations =
+                new ReloadingFile<>(RevocationsFile.getPath(usersFile), RevocationsFile::load);
         return new Credentials(
                 section.requireValue("peer_token", Token::parse),
-                section.requireValue("worker_token_sha256", TokenHash::parse),
-                new UsersFile(section.requirePath("users_file")));
+                section.findValue("worker_token_sha256", TokenHash::parse),
+                new UsersFile(usersFile),
+                revocations::getContent);
     }
 
     YamlDocument toYaml(Path usersFile) {
         return new YamlDocument()
                 .putField("peer_token", peerToken.value())
-                .putField("worker_token_sha256", workerTokenHash.hex())
+                .putFieldIfPresent("worker_token_sha256", sharedWorkerTokenHash.map(TokenHash::hex))
                 .putField("users_file", usersFile);
     }
 }

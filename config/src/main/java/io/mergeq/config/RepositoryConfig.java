@@ -16,11 +16,12 @@ public record RepositoryConfig(
         Optional<String> targetCommand,
         Duration targetTimeout,
         LandingConfig landing,
-        Optional<CodeHostConfig> codeHost) {
+        Optional<CodeHostConfig> codeHost,
+        SandboxConfig sandbox) {
     public static final Duration DEFAULT_TARGET_TIMEOUT = Duration.ofMinutes(1);
 
     public RepositoryConfig(String url, Optional<String> targetCommand, Duration targetTimeout) {
-        this(url, targetCommand, targetTimeout, LandingConfig.DEFAULT, Optional.empty());
+        this(url, targetCommand, targetTimeout, LandingConfig.DEFAULT, Optional.empty(), SandboxConfig.DEFAULT);
     }
 
     public static RepositoryConfig of(String url) {
@@ -28,7 +29,11 @@ public record RepositoryConfig(
     }
 
     public RepositoryConfig withCodeHost(CodeHostConfig newCodeHost, LandingConfig newLanding) {
-        return new RepositoryConfig(url, targetCommand, targetTimeout, newLanding, Optional.of(newCodeHost));
+        return new RepositoryConfig(url, targetCommand, targetTimeout, newLanding, Optional.of(newCodeHost), sandbox);
+    }
+
+    public RepositoryConfig withSandbox(SandboxConfig newSandbox) {
+        return new RepositoryConfig(url, targetCommand, targetTimeout, landing, codeHost, newSandbox);
     }
 
     static RepositoryConfig read(YamlSection section) {
@@ -37,7 +42,8 @@ public record RepositoryConfig(
                 section.findValue("target_command", Values::parseCommand),
                 section.findValue("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT),
                 section.findSection("landing", LandingConfig::read).orElse(LandingConfig.DEFAULT),
-                section.findSection("code_host", CodeHostConfig::read));
+                section.findSection("code_host", CodeHostConfig::read),
+                SandboxConfig.readField(section));
     }
 
     YamlDocument toYaml() {
@@ -45,6 +51,7 @@ public record RepositoryConfig(
                 .putField("url", url)
                 .putFieldIfPresent("target_command", targetCommand)
                 .putField("target_timeout", targetTimeout)
+                .putField("sandbox", sandbox.toYaml())
                 .putFieldIfPresent(
                         "landing",
                         landing.equals(LandingConfig.DEFAULT) ? Optional.empty() : Optional.of(landing.toYaml()))

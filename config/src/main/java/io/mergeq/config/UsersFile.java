@@ -6,8 +6,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A file of users that is reloaded when it changes. An invalid edit is logged and leaves the previous users in force. */
 public final class UsersFile implements UserDirectory {
@@ -15,18 +13,11 @@ public final class UsersFile implements UserDirectory {
     public static final String FILE_NAME = "users.yaml";
 
     private static final String FORMAT = "mergeq-users/1";
-    private static final Logger LOG = LoggerFactory.getLogger(UsersFile.class);
 
-    private record Version(long modifiedAtMs, long sizeBytes) {}
-
-    private final Path file;
-    private Version version;
-    private UserDirectory users;
+    private final ReloadingFile<UserDirectory> users;
 
     UsersFile(Path file) {
-        this.file = file;
-        this.version = readVersion(file);
-        this.users = readUsers(file);
+        this.users = new ReloadingFile<>(file, UsersFile::readUsers);
     }
 
     /** Returns the users in {@code file}, in no particular order. */
@@ -47,26 +38,12 @@ public final class UsersFile implements UserDirectory {
     }
 
     public Path getPath() {
-        return file;
+        return users.getPath();
     }
 
     @Override
-    public synchronized Map<TokenHash, User> getUsersByTokenHash() {
-        Version current = readVersion(file);
-        if (!current.equals(version)) {
-            version = current;
-            try {
-                users = readUsers(file);
-                LOG.info("Reloaded {}", file);
-            } catch (ConfigException e) {
-                LOG.error("Keeping the previous users: {}", e.getMessage());
-            }
-        }
-        return users.getUsersByTokenHash();
-    }
-
-    private static Version readVersion(Path file) {
-        return new Version(file.toFile().lastModified(), file.toFile().length());
+    public Map<TokenHash, User> getUsersByTokenHash() {
+        return users.getContent().getUsersByTokenHash();
     }
 
     private static UserDirectory readUsers(Path file) {

@@ -66,25 +66,26 @@ public record WorkerConfig(
     }
 
     public void save(Path file) throws IOException {
-        toYaml(Optional.of(name)).writeFile(file);
-    }
-
-    /** Writes this configuration without its name, so that many machines can use copies of one file. */
-    public void saveWithoutName(Path file) throws IOException {
-        toYaml(Optional.empty()).writeFile(file);
-    }
-
-    private YamlDocument toYaml(Optional<String> savedName) {
-        return new YamlDocument()
+        new YamlDocument()
                 .putField("format", FORMAT)
                 .putField("cluster_id", clusterId)
-                .putFieldIfPresent("name", savedName)
+                .putField("name", name)
                 .putField("slots", slots)
                 .putField("coordinators", coordinators)
                 .putField("data_directory", dataDirectory)
                 .putField("token", token.value())
                 .putFieldIfPresent("tls", tls.map(ClientTls::toYaml))
-                .putFieldIfPresent("build", build.map(BuildConfig::toYaml));
+                .putFieldIfPresent("build", build.map(BuildConfig::toYaml))
+                .writeFile(file);
+    }
+
+    public WorkerConfig withIdentity(String name, Token token) {
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
+    }
+
+    /** Returns whether every coordinator runs on this worker's machine. */
+    public boolean hasOnlyLocalCoordinators() {
+        return coordinators.stream().map(HostPort::host).allMatch(HostPort::isLoopback);
     }
 
     public WorkerConfig withTls(Optional<ClientTls> tls) {

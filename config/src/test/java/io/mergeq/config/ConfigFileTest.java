@@ -130,7 +130,7 @@ class ConfigFileTest {
     private void assertLoadsOriginalConfig() {
         assertThat(CoordinatorConfig.load(file))
                 .usingRecursiveComparison()
-                .ignoringFields("credentials.users")
+                .ignoringFields("credentials.users", "credentials.revocationTimesMs")
                 .isEqualTo(config);
     }
 }

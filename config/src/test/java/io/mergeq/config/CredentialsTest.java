@@ -29,10 +29,17 @@ class CredentialsTest {
     @Test
     void acceptsEachTokenOnlyInItsOwnRole() {
         String peer = cluster.peerToken().value();
-        String worker = cluster.workerToken().value();
+        String worker = issueToken("a", 0);
         String administrator = cluster.administratorToken().value();
         List<String> tokens = List.of(
-                peer, worker, administrator, "", credentials.workerTokenHash().hex());
+                peer,
+                worker,
+                administrator,
+                "",
+                worker.replace(".0.", ".1."),
+                new WorkerCredential(WorkerCredential.Kind.WORKER, "a", 0)
+                        .createToken(Token.generate())
+                        .value());
 
         assertThat(tokens).filteredOn(credentials::isWorkerToken).containsExactly(worker);
         assertThat(tokens)
@@ -60,5 +67,50 @@ class CredentialsTest {
         assertThat(credentials.findUser(cluster.administratorToken().value()))
                 .map(User::role)
                 .contains(Role.ADMINISTRATOR);
+    }
+
+    @Test
+    void revocationCoversOnlyEarlierTokensOfOneWorker() throws IOException {
+        RevocationsFile.addRevocation(RevocationsFile.getPath(usersFile), "a", 10);
+
+        assertThat(List.of(issueToken("a", 0), issueToken("a", 10), issueToken("a", 11), issueToken("b", 0)))
+                .map(credentials::isWorkerToken)
+                .containsExactly(false, false, true, true);
+    }
+
+    @Test
+    void workerOwnsOnlyItsOwnSessions() {
+        String name = "a".repeat(127);
+        WorkerCredential credential = credentials
+                .findWorkerCredential(Token.parse(issueToken(name, System.currentTimeMillis()))
+                        .value())
+                .orElseThrow();
+
+        assertThat(List.of(name, name + "b", "a"))
+                .filteredOn(other -> credential.ownsSession(WorkerCredential.createSessionId(other)))
+                .containsExactly(name);
+    }
+
+    @Test
+    void acceptsSharedWorkerTokenOnlyWhileItIsConfigured() throws IOException {
+        Token sharedToken = Token.generate();
+        Path configFile = usersFile.resolveSibling("coordinator.yaml");
+        Files.writeString(
+                configFile,
+                Files.readString(configFile)
+                        .replace(
+                                "credentials:\n",
+                                "credentials:\n  worker_token_sha256: "
+                                        + sharedToken.computeHash().hex() + "\n"));
+
+        assertThat(credentials.isWorkerToken(sharedToken.value())).isFalse();
+        assertThat(CoordinatorConfig.load(configFile).credentials().isWorkerToken(sharedToken.value()))
+                .isTrue();
+    }
+
+    private String issueToken(String workerName, long issuedAtMs) {
+        return new WorkerCredential(WorkerCredential.Kind.WORKER, workerName, issuedAtMs)
+                .createToken(cluster.peerToken())
+                .value();
     }
 }

@@ -15,6 +15,7 @@ import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
+import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.rpc.WorkerEndpoint;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.submission.BranchService;
@@ -95,8 +96,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 settings, loop, log, replica, peerId -> new PeerClient(transport.getPeerChannel(peerId)));
         controller.start();
         transport.addPeerService(new PeerEndpoint(loop, controller.getPeerService()));
-        transport.addWorkerService(new WorkerEndpoint(loop, controller.getWorkerGateway()));
-        BuildLogReader logs = ClusterLogStore.open(config.dataDirectory(), transport);
+        WorkerAuthenticator workers = new WorkerAuthenticator(config.credentials(), transport);
+        workers.addService(new WorkerEndpoint(loop, controller.getWorkerGateway(), config.credentials()));
+        BuildLogReader logs =
+                ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
         transport.start();
         Optional<BranchService> branches = openRepository(config, controller.getQueueService(), store);
         addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, branches)::close);

@@ -35,7 +35,7 @@ final class GoldenLog {
             }
             for (QueueEvent event : transition.events()) {
                 events.add(ApiJson.MAPPER.readTree(
-                        ApiJson.formatJson(LogEntry.fromQueueEvent(transition.timeMs(), event))));
+                        ApiJson.formatJson(LogEntry.fromQueueEvent(transition.timeMs(), event, store.getView()))));
             }
         }
         return result;

@@ -1,5 +1,6 @@
 package io.mergeq.worker;
 
+import io.mergeq.config.WorkerCredential;
 import io.mergeq.core.ledger.SessionId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ final class SessionFile {
 
     private final Path file;
 
+    private final String workerName;
     private final String header;
 
     SessionFile(Path dataDirectory, String workerName) throws IOException {
@@ -31,6 +33,7 @@ final class SessionFile {
 
     SessionFile(Path dataDirectory, String workerName, String bootId) throws IOException {
         this.file = dataDirectory.resolve("session");
+        this.workerName = workerName;
         Object directoryKey =
                 Files.readAttributes(dataDirectory, BasicFileAttributes.class).fileKey();
         this.header = "mergeq-session/1 " + workerName + " " + directoryKey + " " + bootId;
@@ -50,7 +53,7 @@ final class SessionFile {
     }
 
     SessionId createSessionId() {
-        SessionId id = new SessionId(UUID.randomUUID().toString());
+        SessionId id = new SessionId(WorkerCredential.createSessionId(workerName));
         try {
             Files.write(file, List.of(header, id.value()));
         } catch (IOException e) {

@@ -1,13 +1,18 @@
 package io.mergeq.worker;
 
 import com.google.common.io.Closer;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.ConfigException;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.git.Git;
+import io.mergeq.git.PushAccessCheck;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Clock;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +57,7 @@ public final class WorkerNode implements AutoCloseable {
      */
     public static WorkerNode start(WorkerConfig config) throws IOException {
         Files.createDirectories(config.dataDirectory());
+        refusePushCredential(config);
         SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
         WorkerNode node = new WorkerNode(config, sessionFile);
         node.loop.execute(() -> {
@@ -80,6 +86,16 @@ public final class WorkerNode implements AutoCloseable {
             loop.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void refusePushCredential(WorkerConfig config) throws IOException {
+        Optional<String> url = config.build().map(BuildConfig::repositoryUrl);
+        if (url.isPresent()
+                && PushAccessCheck.hasPushCredential(
+                        url.get(), /* checksAccount= */ !config.hasOnlyLocalCoordinators())) {
+            throw new ConfigException("this worker can push to " + Git.redactCredentials(url.get())
+                    + "; give build.repository_url and the worker's account only a read-only token or deploy key");
         }
     }
 }

@@ -1,11 +1,13 @@
 package io.mergeq.benchmarks.cluster;
 
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.Token;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.config.WorkerCredential;
 import io.mergeq.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
@@ -15,8 +17,8 @@ import picocli.CommandLine.Option;
 /** {@code benchmarks/run worker-pool}. Each worker has its own thread, connection, session and activity log. */
 @Command(name = "worker-pool", mixinStandardHelpOptions = true, description = "Run many workers in one process.")
 public final class WorkerPool implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", required = true, description = "A worker configuration.")
-    private Path configFile = Path.of("");
+    @Option(names = "--cluster", paramLabel = "DIR", required = true, description = "The cluster's directory.")
+    private Path clusterDirectory = Path.of("");
 
     @Option(
             names = "--data-dir",
@@ -37,10 +39,15 @@ public final class WorkerPool implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Token peerToken = CoordinatorConfig.load(clusterDirectory.resolve("coordinator-1/coordinator.yaml"))
+                .credentials()
+                .peerToken();
         CompletableFuture<?>[] terminations = new CompletableFuture<?>[workerCount];
         for (int index = 0; index < workerCount; index++) {
             String name = dataDirectory.getFileName() + "-" + index;
-            WorkerConfig config = WorkerConfig.load(configFile, Optional.of(name))
+            WorkerConfig config = WorkerConfig.load(clusterDirectory.resolve("worker/worker.yaml"))
+                    .withIdentity(
+                            name, new WorkerCredential(WorkerCredential.Kind.WORKER, name, 0).createToken(peerToken))
                     .withSlots(slotCount)
                     .withDataDirectory(dataDirectory.resolve(name));
             terminations[index] = WorkerNode.start(config).getTermination();

@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
             ClusterStatusCommand.class,
             ClusterDownCommand.class,
             ClusterInitCommand.class,
+            AddWorkerCommand.class,
+            RemoveWorkerCommand.class,
             AddUserCommand.class,
             RemoveUserCommand.class
         })

@@ -1,18 +1,22 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.io.MoreFiles;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.Credentials;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.Timings;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.config.WorkerCredential;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +26,7 @@ import java.util.stream.Stream;
 public record ClusterDirectory(Path root) {
     private static final String DATA_DIRECTORY_NAME = "data";
     private static final String WORKER_TEMPLATE_NAME = "worker";
+    private static final String AGENT_NAME = "ci";
 
     public ClusterDirectory {
         root = root.toAbsolutePath().normalize();
@@ -76,7 +81,7 @@ public record ClusterDirectory(Path root) {
         writeCluster(definition, slots);
     }
 
-    /** Writes the files of the coordinators and the administrator, and one configuration for any number of workers. */
+    /** Writes the files of the coordinators and the administrator, and the workers' template, which CI jobs also use. */
     void writeCluster(ClusterDefinition definition, int workerSlots) throws IOException {
         for (int index = 0; index < definition.peers().size(); index++) {
             Path directory = root.resolve(definition.peers().get(index).id());
@@ -87,8 +92,9 @@ public record ClusterDirectory(Path root) {
         Path workerDirectory = getWorkerTemplateDirectory();
         WorkerConfig worker = definition.createWorkerConfig(
                 WORKER_TEMPLATE_NAME, workerSlots, workerDirectory.resolve(DATA_DIRECTORY_NAME));
-        worker.withTls(copyTls(worker.tls(), workerDirectory))
-                .saveWithoutName(NodeRole.WORKER.getConfigFile(workerDirectory));
+        writeWorkerConfig(
+                worker.withIdentity(AGENT_NAME, definition.createToken(WorkerCredential.Kind.AGENT, AGENT_NAME)),
+                workerDirectory);
         writeClientConfig(definition.createClientConfig(), root);
     }
 
@@ -102,6 +108,39 @@ public record ClusterDirectory(Path root) {
 
     Path getWorkerTemplateDirectory() {
         return root.resolve(WORKER_TEMPLATE_NAME);
+    }
+
+    Path getAddedWorkerDirectory(String name) {
+        return root.resolve("workers").resolve(name);
+    }
+
+    /** Returns the configuration files of the template and of every local or added worker. */
+    List<Path> listWorkerConfigFiles() throws IOException {
+        List<Path> directories = new ArrayList<>(listNodeDirectories(NodeRole.WORKER));
+        directories.add(getWorkerTemplateDirectory());
+        if (Files.isDirectory(getAddedWorkerDirectory(""))) {
+            directories.addAll(MoreFiles.listFiles(getAddedWorkerDirectory("")));
+        }
+        return directories.stream()
+                .map(NodeRole.WORKER::getConfigFile)
+                .filter(Files::exists)
+                .toList();
+    }
+
+    List<Credentials> loadCoordinatorCredentials() throws IOException {
+        return listNodeDirectories(NodeRole.COORDINATOR).stream()
+                .map(directory -> CoordinatorConfig.load(NodeRole.COORDINATOR.getConfigFile(directory))
+                        .credentials())
+                .toList();
+    }
+
+    /** Makes {@code directory} a self-contained worker with {@code config}, and returns its configuration file. */
+    static Path writeWorkerConfig(WorkerConfig config, Path directory) throws IOException {
+        Path file = NodeRole.WORKER.getConfigFile(directory);
+        config.withTls(copyTls(config.tls(), directory))
+                .withDataDirectory(directory.resolve(DATA_DIRECTORY_NAME))
+                .save(file);
+        return file;
     }
 
     /** Writes {@code config} and its trusted certificate to {@code directory}, and returns the configuration file. */

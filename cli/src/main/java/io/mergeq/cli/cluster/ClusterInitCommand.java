@@ -75,16 +75,16 @@ final class ClusterInitCommand implements Callable<Integer> {
                     NodeRole.COORDINATOR,
                     directory.root().resolve(peer.id())));
         }
-        nodes.add(NodeFiles.create("each worker", NodeRole.WORKER, directory.getWorkerTemplateDirectory()));
         Result result = new Result(nodes, directory.getClientConfigFile().toString());
         output.printResult(result, writer -> printInstructions(result, writer));
         return ExitStatus.SUCCESS;
     }
 
-    private static void printInstructions(Result result, PrintWriter writer) {
+    private void printInstructions(Result result, PrintWriter writer) {
         Table table = new Table("COPY", "TO", "AND RUN IN THE COPY");
         result.nodes().forEach(node -> table.addRow(node.directory(), node.host(), node.command()));
         table.printRows(writer);
         writer.printf("%nThe administrator's client configuration is %s%n", result.clientConfig());
+        writer.printf("Create each worker's directory with: mergeq cluster add-worker --data-dir %s NAME...%n", root);
     }
 }

@@ -91,12 +91,10 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
 
     /** Edits one line of each file, which keeps the operator's comments. */
     private void replaceClusterId(String clusterId) throws IOException {
-        List<Path> files =
-                new ArrayList<>(List.of(NodeRole.WORKER.getConfigFile(directory.getWorkerTemplateDirectory())));
-        files.removeIf(Files::notExists);
-        for (NodeRole role : NodeRole.values()) {
-            directory.listNodeDirectories(role).forEach(nodeDirectory -> files.add(role.getConfigFile(nodeDirectory)));
-        }
+        List<Path> files = new ArrayList<>(directory.listWorkerConfigFiles());
+        directory
+                .listNodeDirectories(NodeRole.COORDINATOR)
+                .forEach(nodeDirectory -> files.add(NodeRole.COORDINATOR.getConfigFile(nodeDirectory)));
         for (Path file : files) {
             Matcher field = CLUSTER_ID_FIELD.matcher(Files.readString(file));
             if (!field.find()) {

@@ -87,6 +87,9 @@ final class ClusterUpCommand implements Callable<Integer> {
                 ? ClusterOptions.DEFAULT_BASE_PORT
                 : LoopbackPorts.findFreeRange(portCount));
         boolean hasRepository = options.repository.url.isPresent();
+        if (hasRepository) {
+            options.repository.sandbox.requireAvailableSandbox();
+        }
         ClusterDefinition definition = options.createDefinition(
                 Collections.nCopies(count, HostPort.LOOPBACK_HOST),
                 basePort,

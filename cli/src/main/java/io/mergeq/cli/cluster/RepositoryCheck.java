@@ -1,12 +1,12 @@
 package io.mergeq.cli.cluster;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.PushAccessCheck;
+import io.mergeq.git.RemoteQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,16 +23,8 @@ final class RepositoryCheck {
     private RepositoryCheck() {}
 
     static void requireUsableRepository(String url) throws IOException {
-        Path directory = Files.createTempDirectory("mergeq-repository-check");
         try {
-            List<String> heads = Mirror.open(directory, url)
-                    .getRemoteGit()
-                    .withTimeout(TIMEOUT)
-                    .runCommand("ls-remote", Mirror.REMOTE, "HEAD")
-                    .output()
-                    .lines()
-                    .filter(line -> line.endsWith("\tHEAD"))
-                    .toList();
+            List<String> heads = RemoteQuery.queryRemote(url, RepositoryCheck::listHeads);
             if (heads.isEmpty()) {
                 throw createError(
                         url, "has no commit on its default branch; push one, or point its HEAD at an existing branch");
@@ -43,9 +35,35 @@ final class RepositoryCheck {
             requirePushableBranch(url);
         } catch (GitException e) {
             throw createError(url, "cannot be read: " + e.getMessage());
-        } finally {
-            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    /** Checks that workers can fetch from {@code url}, and that no credential in it can push. */
+    static void requireReadOnlyAccess(String url) throws IOException {
+        String problem;
+        try {
+            RemoteQuery.queryRemote(url, RepositoryCheck::listHeads);
+            if (!PushAccessCheck.hasPushCredential(url, /* checksAccount= */ false)) {
+                return;
+            }
+            problem = "has a credential that can push";
+        } catch (GitException e) {
+            problem = "cannot be read (" + e.getMessage() + ")";
+        }
+        throw new CommandException(
+                ExitStatus.USAGE_ERROR,
+                "the workers' URL " + Git.redactCredentials(url) + " " + problem
+                        + "; set --worker-repository to a URL with a read-only token");
+    }
+
+    private static List<String> listHeads(Mirror mirror) throws GitException {
+        return mirror.getRemoteGit()
+                .withTimeout(TIMEOUT)
+                .runCommand("ls-remote", Mirror.REMOTE, "HEAD")
+                .output()
+                .lines()
+                .filter(line -> line.endsWith("\tHEAD"))
+                .toList();
     }
 
     /** By default, git refuses a push to the branch that is checked out. */

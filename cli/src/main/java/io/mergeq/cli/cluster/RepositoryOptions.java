@@ -6,10 +6,12 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.PushAccessCheck;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that make a new cluster build and land the commits of a git repository. */
@@ -20,6 +22,16 @@ final class RepositoryOptions {
             converter = Converters.RepositoryUrl.class,
             description = "The git repository to land on: a URL or a path. Without it, builds are simulated.")
     Optional<String> url = Optional.empty();
+
+    @Option(
+            names = "--worker-repository",
+            paramLabel = "URL",
+            converter = Converters.RepositoryUrl.class,
+            description = "The read-only URL from which workers fetch. Default: --repository without its credentials.")
+    Optional<String> workerUrl = Optional.empty();
+
+    @Mixin
+    SandboxOptions sandbox = new SandboxOptions();
 
     @Option(
             names = "--build-command",
@@ -52,19 +64,24 @@ final class RepositoryOptions {
     /** Returns {@code definition} with the repository that these options name, if any. */
     ClusterDefinition addRepository(ClusterDefinition definition) throws IOException {
         if (url.isEmpty()) {
-            if (Stream.of(buildCommand, buildTimeout, targetCommand, targetTimeout)
+            if (Stream.of(workerUrl, buildCommand, buildTimeout, targetCommand, targetTimeout)
                     .anyMatch(Optional::isPresent)) {
                 throw new CommandException(
-                        ExitStatus.USAGE_ERROR, "the --build-* and --target-* options require --repository");
+                        ExitStatus.USAGE_ERROR,
+                        "the --worker-repository, --build-* and --target-* options require --repository");
             }
             return definition;
         }
         String command = buildCommand.orElseThrow(
                 () -> new CommandException(ExitStatus.USAGE_ERROR, "--repository requires --build-command"));
         RepositoryCheck.requireUsableRepository(url.get());
+        String fetchUrl = workerUrl.orElse(PushAccessCheck.removeCredentials(url.get()));
+        RepositoryCheck.requireReadOnlyAccess(fetchUrl);
         return definition.withRepository(
                 new RepositoryConfig(
-                        url.get(), targetCommand, targetTimeout.orElse(RepositoryConfig.DEFAULT_TARGET_TIMEOUT)),
-                new BuildConfig(url.get(), command, buildTimeout.orElse(BuildConfig.DEFAULT_TIMEOUT)));
+                                url.get(), targetCommand, targetTimeout.orElse(RepositoryConfig.DEFAULT_TARGET_TIMEOUT))
+                        .withSandbox(sandbox.createConfig()),
+                new BuildConfig(
+                        fetchUrl, command, buildTimeout.orElse(BuildConfig.DEFAULT_TIMEOUT), sandbox.createConfig()));
     }
 }

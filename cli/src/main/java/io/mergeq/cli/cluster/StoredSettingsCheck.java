@@ -34,6 +34,10 @@ record StoredSettingsCheck(LocalCluster cluster, Path root) {
         for (LocalNode worker : cluster.listNodes(NodeRole.WORKER)) {
             Optional<BuildConfig> build = WorkerConfig.load(NodeRole.WORKER.getConfigFile(worker.directory()))
                     .build();
+            if (build.isPresent() && !flags.sandbox.isSatisfiedBy(build.get().sandbox())) {
+                throw createDifferenceError("a --sandbox option");
+            }
+            requireStoredSetting("--worker-repository", flags.workerUrl, build.map(BuildConfig::repositoryUrl));
             requireStoredSetting("--build-command", flags.buildCommand, build.map(BuildConfig::command));
             requireStoredSetting("--build-timeout", flags.buildTimeout, build.map(BuildConfig::timeout));
         }
@@ -42,12 +46,15 @@ record StoredSettingsCheck(LocalCluster cluster, Path root) {
     /** Like {@link #requireStoredValue}, for a value that may be absent or hold credentials. */
     private <T> void requireStoredSetting(String flag, Optional<T> requested, Optional<T> stored) {
         if (requested.isPresent() && !requested.equals(stored)) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    flag + " differs from the configuration of the cluster in "
-                            + root
-                            + "; edit the files of its nodes, or use another --data-dir");
+            throw createDifferenceError(flag);
         }
+    }
+
+    private CommandException createDifferenceError(String flag) {
+        return new CommandException(
+                ExitStatus.USAGE_ERROR,
+                flag + " differs from the configuration of the cluster in " + root
+                        + "; edit the files of its nodes, or use another --data-dir");
     }
 
     private <T> void requireStoredValue(String flag, Optional<T> requested, T stored) {

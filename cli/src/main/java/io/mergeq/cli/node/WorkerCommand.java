@@ -1,7 +1,10 @@
 package io.mergeq.cli.node;
 
+import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
+import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.config.WorkerCredential;
 import io.mergeq.worker.WorkerNode;
 import java.io.IOException;
 import java.util.Optional;
@@ -29,6 +32,14 @@ public final class WorkerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         WorkerConfig stored = WorkerConfig.load(runner.getConfigFile(), name);
+        if (WorkerCredential.parseToken(stored.token())
+                .filter(credential -> !credential.canOpenSession(stored.name()))
+                .isPresent()) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    runner.getConfigFile() + ": the token was not issued to a worker named '" + stored.name()
+                            + "'; create a configuration for each worker with 'mergeq cluster add-worker NAME'");
+        }
         WorkerConfig config = stored.withSlots(slots.orElse(stored.slots()))
                 .withDataDirectory(runner.resolveDataDirectory(stored.dataDirectory()));
         return runner.runNode(config.dataDirectory(), () -> {

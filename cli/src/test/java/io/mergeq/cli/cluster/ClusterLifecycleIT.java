@@ -111,9 +111,8 @@ class ClusterLifecycleIT {
         int basePort = LoopbackPorts.findFreeRange(3 * ClusterDefinition.PORTS_PER_COORDINATOR);
         runMergeq("cluster", "init", "--data-dir", root, "--base-port", basePort, "localhost", "localhost", "localhost")
                 .assertSuccess();
-        Object[] workerArguments = {
-            "worker", "--config", root.resolve("worker/worker.yaml"), "--name=extra", "--slots=9"
-        };
+        runMergeq("cluster", "add-worker", "--data-dir", root, "extra").assertSuccess();
+        Object[] workerArguments = {"worker", "--config", root.resolve("workers/extra/worker.yaml"), "--slots=9"};
         try (ProcessCluster cluster = ProcessCluster.start(root);
                 CommandProcess worker = CommandProcess.startMergeq(Map.of(), workerArguments)) {
             QueueClient client = cluster.createClient();

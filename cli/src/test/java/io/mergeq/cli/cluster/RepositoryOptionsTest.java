@@ -1,18 +1,24 @@
 package io.mergeq.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,15 +41,19 @@ class RepositoryOptionsTest {
                         "--build-command",
                         command,
                         "--build-timeout=5m",
-                        "--target-command=true")
+                        "--target-command=true",
+                        "--sandbox-read=tools",
+                        "--sandbox-env=A=b: c")
                 .assertSuccess();
 
         assertThat(WorkerConfig.load(directory.resolve("worker/worker.yaml"), Optional.of("worker"))
                         .build())
-                .contains(new BuildConfig(url, command, Duration.ofMinutes(5)));
+                .contains(new BuildConfig(
+                        url, command, Duration.ofMinutes(5), createSandboxConfig("worker/worker.yaml")));
         assertThat(CoordinatorConfig.load(directory.resolve("coordinator-1/coordinator.yaml"))
                         .repository())
-                .contains(new RepositoryConfig(url, Optional.of("true"), Duration.ofMinutes(1)));
+                .contains(new RepositoryConfig(url, Optional.of("true"), Duration.ofMinutes(1))
+                        .withSandbox(createSandboxConfig("coordinator-1/coordinator.yaml")));
     }
 
     @ParameterizedTest
@@ -79,6 +89,46 @@ class RepositoryOptionsTest {
         assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
                 .contains("percent-encode")
                 .doesNotContain("secret");
+    }
+
+    @Test
+    void givesWorkersNoCredentialThatCanPush() throws IOException {
+        TestRemote remote = new TestRemote(directory);
+        try (GitHttpServer server = new GitHttpServer(remote)) {
+            String repository = "--repository=" + server.getUrl();
+            String workerRepository =
+                    "--worker-repository=http://bot:%s@127.0.0.1:%d/".formatted(GitHttpServer.SECRET, server.getPort());
+
+            assertThat(runInit(repository, "--build-command=true").standardError())
+                    .contains("cannot be read", "--worker-repository");
+            assertThat(runInit(repository, workerRepository, "--build-command=true")
+                            .standardError())
+                    .contains("can push")
+                    .doesNotContain(GitHttpServer.SECRET);
+
+            remote.getRemoteGit().runCommand("config", "http.receivepack", "false");
+            runInit(
+                            repository,
+                            workerRepository,
+                            "--build-command=true",
+                            "--base-port=" + LoopbackPorts.findFreeRange(2))
+                    .assertSuccess();
+            Path workerFile = directory.resolve("worker/worker.yaml");
+            assertThat(workerFile).content().contains("//bot:").doesNotContain("//ada:");
+
+            remote.getRemoteGit().runCommand("config", "http.receivepack", "true");
+            assertThatThrownBy(() -> WorkerNode.start(WorkerConfig.load(workerFile, Optional.of("a"))))
+                    .hasMessageContaining("this worker can push");
+        }
+    }
+
+    private SandboxConfig createSandboxConfig(String configFile) {
+        return new SandboxConfig(
+                SandboxConfig.Type.BUBBLEWRAP,
+                List.of(Path.of("tools").toAbsolutePath()),
+                List.of(),
+                List.of("A=b: c"),
+                Optional.of(directory.resolve(configFile)));
     }
 
     private CommandResult runInit(String... options) {

@@ -3,6 +3,8 @@ package io.mergeq.coordinator.logs;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.Channel;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogReadServiceGrpc;
@@ -30,9 +32,11 @@ public final class ClusterLogStore implements BuildLogReader {
     }
 
     /** Opens the logs in {@code dataDirectory}, and adds their services to {@code transport}. */
-    public static ClusterLogStore open(Path dataDirectory, NodeTransport transport) throws IOException {
+    public static ClusterLogStore open(
+            Path dataDirectory, NodeTransport transport, WorkerAuthenticator workers, QueueService service)
+            throws IOException {
         LocalLogStore localStore = new LocalLogStore(dataDirectory, MAX_FAILED_LOG_BYTES, MAX_OTHER_LOG_BYTES);
-        transport.addWorkerService(new LogUploadEndpoint(localStore));
+        workers.addService(new LogUploadEndpoint(localStore, service));
         transport.addPeerService(new LogReadEndpoint(localStore));
         return new ClusterLogStore(
                 localStore,

@@ -1,7 +1,9 @@
 package io.mergeq.coordinator.logs;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
@@ -11,7 +13,7 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Receives logs from workers. */
+/** Receives logs from workers. A log may arrive after its build's report, but then it replaces no other. */
 final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogUploadEndpoint.class);
 
@@ -19,10 +21,12 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
     private static final int MAX_CONCURRENT_UPLOADS = 64;
 
     private final LocalLogStore store;
+    private final QueueService service;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_UPLOADS);
 
-    LogUploadEndpoint(LocalLogStore store) {
+    LogUploadEndpoint(LocalLogStore store, QueueService service) {
         this.store = store;
+        this.service = service;
     }
 
     @Override
@@ -46,9 +50,18 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
         }
         BuildId build = new BuildId(request.getBuildId());
         try {
-            store.storeLog(
-                    build, request.getBuildFailed(), request.getGzipContent().toByteArray());
+            BuildOwnership ownership = BuildOwnership.findForCaller(service, build);
+            if (ownership == BuildOwnership.FOREIGN) {
+                return Status.PERMISSION_DENIED.withDescription("build " + build + " does not belong to this worker");
+            } else if (ownership == BuildOwnership.OWNED || store.findLog(build).isEmpty()) {
+                store.storeLog(
+                        build,
+                        request.getBuildFailed(),
+                        request.getGzipContent().toByteArray());
+            }
             return Status.OK;
+        } catch (StatusRuntimeException e) {
+            return e.getStatus();
         } catch (IOException e) {
             LOGGER.warn("Cannot store the log of build {}: {}", build, e.toString());
             return Status.UNAVAILABLE.withDescription(e.toString());

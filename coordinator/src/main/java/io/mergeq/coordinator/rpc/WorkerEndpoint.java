@@ -1,7 +1,10 @@
 package io.mergeq.coordinator.rpc;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.mergeq.config.Credentials;
+import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.lease.WorkerGateway;
 import io.mergeq.coordinator.lease.WorkerStream;
 import io.mergeq.loop.EventLoop;
@@ -12,7 +15,10 @@ import io.mergeq.protocol.session.WorkerMessage;
 import io.mergeq.protocol.session.WorkerMessageCodec;
 import io.mergeq.protocol.session.WorkerServiceGrpc;
 
-/** Serves worker streams. Flow control bounds the messages of one stream that wait for the event loop. */
+/**
+ * Serves worker streams, and passes on only the messages about sessions that the caller owns. Flow control bounds the
+ * messages of one stream that wait for the event loop.
+ */
 public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBase {
     private static final int MAX_QUEUED_MESSAGES = 256;
     /** Beyond this many unsent bytes, messages are dropped; the next heartbeat repairs the loss. */
@@ -20,10 +26,12 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
 
     private final EventLoop loop;
     private final WorkerGateway gateway;
+    private final Credentials credentials;
 
-    public WorkerEndpoint(EventLoop loop, WorkerGateway gateway) {
+    public WorkerEndpoint(EventLoop loop, WorkerGateway gateway, Credentials credentials) {
         this.loop = loop;
         this.gateway = gateway;
+        this.credentials = credentials;
     }
 
     @Override
@@ -40,6 +48,10 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
 
     private final class WorkerCall implements StreamObserver<SessionProto.WorkerMessage>, WorkerStream {
         private final ServerCallStreamObserver<SessionProto.CoordinatorMessage> call;
+        private final WorkerCredential caller = WorkerAuthenticator.getCaller();
+
+        /** Confined to the event loop. */
+        private boolean closed;
 
         WorkerCall(ServerCallStreamObserver<SessionProto.CoordinatorMessage> call) {
             this.call = call;
@@ -47,7 +59,7 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
 
         @Override
         public void sendMessage(CoordinatorMessage message) {
-            if (call.isReady()) {
+            if (!closed && call.isReady()) {
                 call.onNext(CoordinatorMessageCodec.encodeMessage(message));
             }
         }
@@ -55,8 +67,19 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         @Override
         public void onNext(SessionProto.WorkerMessage encoded) {
             WorkerMessage message = WorkerMessageCodec.decodeMessage(encoded);
+            if (credentials.isRevoked(caller)) {
+                closeCall(() -> call.onError(Status.UNAUTHENTICATED
+                        .withDescription("the token has been revoked")
+                        .asException()));
+                return;
+            }
             loop.execute(() -> {
-                gateway.receiveMessage(this, message);
+                if (caller.ownsSession(message.session().value())) {
+                    gateway.receiveMessage(this, restrictOpening(message));
+                } else if (message instanceof WorkerMessage.CloseSession) {
+                    // A worker with a new token closes its predecessor's session, which must expire instead.
+                    sendMessage(new CoordinatorMessage.SessionEnded(message.session()));
+                }
                 call.request(1);
             });
         }
@@ -68,9 +91,30 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
 
         @Override
         public void onCompleted() {
+            closeCall(call::onCompleted);
+        }
+
+        private WorkerMessage restrictOpening(WorkerMessage message) {
+            if (message instanceof WorkerMessage.Heartbeat heartbeat
+                    && !caller.canOpenSession(heartbeat.workerName())) {
+                return new WorkerMessage.Heartbeat(
+                        heartbeat.session(),
+                        heartbeat.workerName(),
+                        heartbeat.slotCount(),
+                        /* opening= */ false,
+                        heartbeat.sentAtMs(),
+                        heartbeat.knownBuilds());
+            }
+            return message;
+        }
+
+        private void closeCall(Runnable statusSender) {
             loop.execute(() -> {
                 gateway.removeStream(this);
-                call.onCompleted();
+                if (!closed) {
+                    closed = true;
+                    statusSender.run();
+                }
             });
         }
     }

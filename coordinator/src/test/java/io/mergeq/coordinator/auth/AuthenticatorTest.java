@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +74,7 @@ class AuthenticatorTest {
     }
 
     private Authenticator createAuthenticator(Token key) {
-        return new Authenticator(new Credentials(key, Token.generate().computeHash(), () -> users), () -> now);
+        return new Authenticator(new Credentials(key, Optional.empty(), () -> users, Map::of), () -> now);
     }
 
     private static void assertUnauthenticated(Runnable call) {

@@ -15,6 +15,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.Token;
+import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import java.io.IOException;
 import java.net.Socket;
@@ -43,7 +44,8 @@ class HttpServerTest {
         for (String path : List.of("/v1/queue", "/v1/cluster", "/v1/events", "/v1/changes", "/v1/changes/a")) {
             assertThat(parseError(server.sendAnonymousGet(path)).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
         }
-        for (Token token : List.of(Token.generate(), cluster.workerToken(), cluster.peerToken())) {
+        for (Token token : List.of(
+                Token.generate(), cluster.createToken(WorkerCredential.Kind.WORKER, "worker"), cluster.peerToken())) {
             assertErrorCode(
                     ErrorCode.UNAUTHENTICATED, () -> server.createClient(token).submitChange(createRequest("a", "x")));
         }

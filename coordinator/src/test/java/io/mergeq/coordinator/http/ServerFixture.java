@@ -18,7 +18,6 @@ import io.mergeq.config.Limits;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
-import io.mergeq.config.UserDirectory;
 import io.mergeq.core.Command;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -67,8 +66,7 @@ final class ServerFixture implements AutoCloseable {
                         entry.getKey().equals("admin") ? Role.ADMINISTRATOR : Role.SUBMITTER,
                         entry.getValue().computeHash()))
                 .toList();
-        Credentials credentials =
-                new Credentials(cluster.peerToken(), cluster.workerToken().computeHash(), UserDirectory.of(users));
+        Credentials credentials = Credentials.of(cluster.peerToken(), users);
         service.applyCommand(new Command.InitializeQueue(cluster.budget()));
         server = HttpServer.start(
                 new CoordinatorConfig(

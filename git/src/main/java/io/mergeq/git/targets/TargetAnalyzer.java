@@ -4,6 +4,7 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
+import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -26,13 +27,15 @@ public final class TargetAnalyzer {
     /** Creates the only analyzer of {@code mirror}. A target command runs in a directory beside the mirror's. */
     public static TargetAnalyzer create(Mirror mirror, RepositoryConfig config) {
         Git git = mirror.getGit();
+        if (config.targetCommand().isEmpty()) {
+            return new TargetAnalyzer(git, new FileGraphSource(git));
+        }
+        Sandbox sandbox = Sandbox.open(config.sandbox(), mirror.getDirectory().resolveSibling(""));
         Path directory = Path.of(mirror.getDirectory() + "-targets");
         return new TargetAnalyzer(
                 git,
-                config.targetCommand()
-                        .<GraphSource>map(
-                                command -> new CommandGraphSource(mirror, directory, command, config.targetTimeout()))
-                        .orElseGet(() -> new FileGraphSource(git)));
+                new CommandGraphSource(
+                        mirror, sandbox, directory, config.targetCommand().get(), config.targetTimeout()));
     }
 
     /** Reads the diff and the graphs of two commits that are in the mirror. */

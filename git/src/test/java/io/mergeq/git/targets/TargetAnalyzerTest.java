@@ -113,7 +113,7 @@ class TargetAnalyzerTest {
 
     @Test
     void runsCommandOncePerTreeInCleanCheckout() throws IOException {
-        Path log = directory.resolve("runs");
+        Path log = directory.resolve("cache/runs");
         TargetAnalyzer analyzer = createAnalyzer(
                 "test ! -e stale && cat app/b >>'" + log
                         + "' && touch stale && cat .mergeq/targets.yaml && rm -r .mergeq",

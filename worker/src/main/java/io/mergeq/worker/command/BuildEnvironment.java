@@ -3,18 +3,10 @@ package io.mergeq.worker.command;
 import io.mergeq.core.ledger.BuildRequest;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 
-/** The environment of a build command. It inherits only listed variables, because any other may hold a credential. */
+/** The variables that mergeq sets for a build command. */
 final class BuildEnvironment {
-    private static final Pattern INHERITED_NAME =
-            Pattern.compile("PATH|HOME|USER|LOGNAME|SHELL|TMPDIR|TZ|LANG|LC_[A-Z]+|JAVA_HOME");
-
     private BuildEnvironment() {}
-
-    static boolean isInherited(String name) {
-        return INHERITED_NAME.matcher(name).matches();
-    }
 
     /** Returns the variables that describe the build of {@code request}, whose tree is that of {@code commit}. */
     static Map<String, String> createVariables(BuildRequest request, String commit, Workspace workspace) {

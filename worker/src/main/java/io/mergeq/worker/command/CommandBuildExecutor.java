@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.Mirror;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.sandbox.Sandbox;
 import io.mergeq.worker.BuildExecutor;
 import java.io.Closeable;
 import java.io.IOException;
@@ -68,6 +69,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
                 Files.createDirectories(dataDirectory.resolve("builds")).toRealPath();
         ProcessMarker marker = ProcessMarker.forWorker(directory);
         marker.killProcesses();
+        Sandbox sandbox = Sandbox.open(config.sandbox(), dataDirectory);
         Mirror mirror = Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl());
         this.fetchThreads = Executors.newFixedThreadPool(slotCount, createThreadFactory("mergeq-fetch-%d"));
         this.runner = new BuildRunner(
@@ -77,7 +79,10 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
                 new WatchdogClient(buildThreads, config.timeout()),
                 IntStream.range(0, slotCount)
                         .mapToObj(index -> new Workspace(
-                                directory.resolve(Integer.toString(index)), marker.forWorkspace(index), mirror))
+                                directory.resolve(Integer.toString(index)),
+                                marker.forWorkspace(index),
+                                mirror,
+                                sandbox))
                         .toList());
     }
 

@@ -7,6 +7,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,6 +24,9 @@ final class Watchdog {
     static final String READY = "ready";
     static final String CANCEL = "cancel";
 
+    /** Marks the command's variables, so that one such as {@code JAVA_TOOL_OPTIONS} does not affect the watchdog. */
+    static final String VARIABLE_PREFIX = "MERGEQ_COMMAND_";
+
     /** The time between SIGTERM and SIGKILL after a cancellation or a timeout. */
     static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -29,21 +34,35 @@ final class Watchdog {
 
     private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     private final ProcessMarker marker;
+    private final boolean sandboxed;
     private volatile long killAtNs = System.nanoTime();
     private volatile boolean cancelled;
 
-    private Watchdog(ProcessMarker marker) {
+    private Watchdog(ProcessMarker marker, boolean sandboxed) {
         this.marker = marker;
+        this.sandboxed = sandboxed;
     }
 
-    /** Takes the marker's limit, the timeout in milliseconds, the working directory and the script to run. */
+    /**
+     * Takes the marker's limit, the timeout in milliseconds, the working directory, the script to run, a file to create
+     * just before it runs, and the words of the sandbox's command prefix.
+     */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        Watchdog watchdog = new Watchdog(ProcessMarker.of(Long.parseLong(arguments[0])));
+        List<String> sandboxPrefix = List.of(arguments).subList(5, arguments.length);
+        Watchdog watchdog = new Watchdog(ProcessMarker.of(Long.parseLong(arguments[0])), !sandboxPrefix.isEmpty());
         // In a session of its own, the command can signal its process group without reaching the watchdog.
-        ProcessBuilder command = new ProcessBuilder(
-                        "/bin/sh", "-c", "exec setsid /bin/sh \"$0\" </dev/null >&2", arguments[3])
+        List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", "exec setsid \"$@\" </dev/null >&2", "sh"));
+        words.addAll(sandboxPrefix);
+        words.addAll(List.of("/bin/sh", "-c", ": >\"$1\" && exec /bin/sh \"$0\"", arguments[3], arguments[4]));
+        ProcessBuilder command = new ProcessBuilder(words)
                 .directory(new File(arguments[2]))
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
+        command.environment().clear();
+        System.getenv().forEach((name, value) -> {
+            if (name.startsWith(VARIABLE_PREFIX)) {
+                command.environment().put(name.substring(VARIABLE_PREFIX.length()), value);
+            }
+        });
         System.out.println(READY);
         System.out.println(watchdog.runCommand(command, Duration.ofMillis(Long.parseLong(arguments[1])))
                 .formatLine());
@@ -73,16 +92,19 @@ final class Watchdog {
             }
             boolean timedOut = deadline.hasPassed();
             if (timedOut || cancelled) {
-                terminateProcesses();
+                terminateProcesses(process);
                 return CommandOutcome.of(timedOut ? CommandOutcome.Cause.TIMED_OUT : CommandOutcome.Cause.CANCELLED);
             }
         }
         return new CommandOutcome(CommandOutcome.Cause.EXITED, process.exitValue());
     }
 
-    private void terminateProcesses() throws InterruptedException {
+    private void terminateProcesses(Process root) throws InterruptedException {
         Deadline deadline = Deadline.after(TERMINATION_TIMEOUT);
-        marker.findProcesses().forEach(ProcessHandle::destroy);
+        // The end of a sandbox's supervisor would kill the other processes at once.
+        marker.findProcesses().stream()
+                .filter(process -> !sandboxed || process.pid() != root.pid())
+                .forEach(ProcessHandle::destroy);
         while (!hasLeaseEnded()
                 && !deadline.hasPassed()
                 && !marker.findProcesses().isEmpty()) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** Runs the command of one build under a {@link Watchdog}. */
 final class WatchdogClient {
@@ -29,6 +31,7 @@ final class WatchdogClient {
               kill -KILL ${files//[^0-9]/ } 2>/dev/null
             done""";
 
+    private static final Pattern WATCHDOG_VARIABLE = Pattern.compile("PATH|LANG|LC_[A-Z]+");
     private static final List<String> JVM_OPTIONS = List.of(
             "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xms4m", "-Xmx64m", "-Xlog:disable");
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -52,14 +55,23 @@ final class WatchdogClient {
             Workspace workspace, Map<String, String> environment, BuildControl control, OutputStream log)
             throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(createCommandLine(workspace));
-        builder.environment().keySet().removeIf(name -> !BuildEnvironment.isInherited(name));
-        builder.environment().putAll(environment);
+        builder.environment()
+                .keySet()
+                .removeIf(name -> !WATCHDOG_VARIABLE.matcher(name).matches());
+        for (Map<String, String> variables : List.of(workspace.getSandboxEnvironment(), environment)) {
+            variables.forEach((name, value) -> builder.environment().put(Watchdog.VARIABLE_PREFIX + name, value));
+        }
         Process process = builder.start();
         CompletableFuture<Void> output = CompletableFuture.runAsync(() -> copyOutput(process, log), threads);
         boolean treeEnded = false;
         try {
             CommandOutcome outcome = superviseWatchdog(process, control);
             treeEnded = !control.isAborted();
+            if (outcome.cause() == CommandOutcome.Cause.EXITED
+                    && outcome.exitStatus() != 0
+                    && Files.notExists(workspace.getStartFile())) {
+                throw new IOException("the sandbox did not start; the build's log has its error");
+            }
             return outcome;
         } finally {
             new PrintStream(process.getOutputStream(), false, UTF_8).close();
@@ -111,7 +123,7 @@ final class WatchdogClient {
         }
     }
 
-    private List<String> createCommandLine(Workspace workspace) {
+    private List<String> createCommandLine(Workspace workspace) throws IOException {
         String limit = Long.toString(workspace.getMarker().minLimit());
         // In a session of its own, the watchdog is not stopped or killed together with the worker's process group.
         List<String> command = new ArrayList<>(List.of("setsid", "bash", "-c", LAUNCH_SCRIPT, limit));
@@ -121,6 +133,8 @@ final class WatchdogClient {
                 List.of("-cp", getClassPath(), Watchdog.class.getName(), limit, Long.toString(timeout.toMillis())));
         command.add(workspace.getCheckoutDirectory().toString());
         command.add(workspace.getScriptFile().toString());
+        command.add(workspace.getStartFile().toString());
+        command.addAll(workspace.createSandboxPrefix());
         return command;
     }
 

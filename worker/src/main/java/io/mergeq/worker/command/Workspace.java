@@ -3,24 +3,30 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.git.Mirror;
+import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
-/** The directory and the process marker that one build at a time uses. */
+/** The directory, sandbox and process marker that one build at a time uses. */
 final class Workspace {
     private static final int MAX_FAILED_TARGETS_BYTES = 64 << 10;
 
     private final Path directory;
     private final ProcessMarker marker;
     private final Checkout checkout;
+    private final Path objectDirectory;
+    private final Sandbox sandbox;
 
-    Workspace(Path directory, ProcessMarker marker, Mirror mirror) {
+    Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox) {
         this.directory = directory;
         this.marker = marker;
+        this.objectDirectory = mirror.getDirectory().resolve("objects");
+        this.sandbox = sandbox;
         this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
     }
 
@@ -34,6 +40,20 @@ final class Workspace {
 
     Path getScriptFile() {
         return getBuildDirectory().resolve("command");
+    }
+
+    /** Returns the file that exists once the sandbox has been set up and the command is about to start. */
+    Path getStartFile() {
+        return getBuildDirectory().resolve("started");
+    }
+
+    List<String> createSandboxPrefix() throws IOException {
+        return sandbox.createCommandPrefix(
+                List.of(objectDirectory), List.of(getCheckoutDirectory(), getBuildDirectory()));
+    }
+
+    Map<String, String> getSandboxEnvironment() {
+        return sandbox.getEnvironment();
     }
 
     Path getTargetsFile() {

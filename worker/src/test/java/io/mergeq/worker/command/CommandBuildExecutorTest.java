@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.MergeFailure;
@@ -109,7 +110,14 @@ class CommandBuildExecutorTest {
                 "echo damaged >../git/index"
             })
     void buildSeesNothingOfThePreviousBuild(String modification) throws IOException {
-        try (ExecutorFixture fixture = createFixture("LC_ALL=C ls -A; cat README; " + modification)) {
+        // A sandbox would refuse the modifications outside the checkout.
+        BuildConfig config = new BuildConfig(
+                remote.getUrl(),
+                "LC_ALL=C ls -A; cat README; " + modification,
+                ExecutorFixture.LONG_DURATION,
+                SandboxConfig.of(SandboxConfig.Type.NONE));
+        try (ExecutorFixture fixture =
+                new ExecutorFixture(directory.resolve("worker"), config, ExecutorFixture.LONG_DURATION)) {
             for (int index = 0; index < 2; index++) {
                 assertThat(fixture.getLog(fixture.startBuild(mainline)))
                         .endsWith(mainline + "\n.git\nREADME\nA test repository\nmergeq: passed\n");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -49,12 +50,19 @@ final class ExecutorFixture implements AutoCloseable {
         executor = new CommandBuildExecutor(loop, config, dataDirectory, 2, sink, fetchRetryTimeout);
     }
 
-    /** Acts as a worker with one build and a 3 s lease. Takes the data directory, URL, command and mainline commit. */
+    /**
+     * Acts as a worker with one build and a 3 s lease. Takes the data directory, URL, command, mainline commit and sandbox
+     * type.
+     */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Duration lease = Duration.ofSeconds(3);
         try (ExecutorFixture fixture = new ExecutorFixture(
                 Path.of(arguments[0]),
-                new BuildConfig(arguments[1], arguments[2], WAIT_TIMEOUT.multipliedBy(2)),
+                new BuildConfig(
+                        arguments[1],
+                        arguments[2],
+                        WAIT_TIMEOUT.multipliedBy(2),
+                        SandboxConfig.of(SandboxConfig.Type.parse(arguments[4]))),
                 LONG_DURATION)) {
             StartedBuild build = fixture.startBuild(arguments[3]);
             while (!build.report().isDone()) {

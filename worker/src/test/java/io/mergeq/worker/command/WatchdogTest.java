@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -14,13 +15,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finds a build's processes by their command line, independently of the marker that the watchdog uses. */
+@ParameterizedClass
+@EnumSource(SandboxConfig.Type.class)
 class WatchdogTest {
     private static final int DESCENDANT_COUNT = 3;
 
+    private final SandboxConfig.Type sandboxType;
     private final Path directory;
     private final TestRemote remote;
     private final String mainline;
@@ -31,7 +37,8 @@ class WatchdogTest {
 
     private final List<Process> workers = new ArrayList<>();
 
-    WatchdogTest(@TempDir Path directory) throws IOException {
+    WatchdogTest(SandboxConfig.Type sandboxType, @TempDir Path directory) throws IOException {
+        this.sandboxType = sandboxType;
         this.directory = directory;
         remote = new TestRemote(directory);
         mainline = remote.resolveRevision(TestRemote.MAINLINE);
@@ -87,6 +94,20 @@ class WatchdogTest {
     }
 
     @Test
+    void cancellationLetsAChildCleanUpAfterItsParentHasEnded() throws IOException, InterruptedException {
+        try (ExecutorFixture fixture = createFixture(
+                "(trap 'sleep 0.3; echo cleanup' TERM; " + spawnCommand + "wait) & wait",
+                ExecutorFixture.LONG_DURATION)) {
+            ExecutorFixture.StartedBuild build = fixture.startBuild(mainline);
+            awaitProcessCount(DESCENDANT_COUNT);
+
+            build.control().cancelBuild();
+
+            assertThat(fixture.getLog(build)).contains("cleanup");
+        }
+    }
+
+    @Test
     void buildThatKillsItsProcessGroupFails() throws IOException {
         try (ExecutorFixture fixture = createFixture(spawnCommand + "kill -KILL 0", ExecutorFixture.LONG_DURATION)) {
             assertThat(fixture.startBuild(mainline).awaitReport().message())
@@ -124,7 +145,8 @@ class WatchdogTest {
         sendSignal("STOP", supervisors);
         sendSignal("KILL", supervisors);
         worker.waitFor();
-        assertThat(countBuildProcesses()).isEqualTo(DESCENDANT_COUNT);
+        // A sandbox ends with its watchdog.
+        awaitProcessCount(sandboxType == SandboxConfig.Type.NONE ? DESCENDANT_COUNT : 0);
 
         createFixture("true", ExecutorFixture.LONG_DURATION).close();
         assertThat(countBuildProcesses()).isZero();
@@ -139,7 +161,8 @@ class WatchdogTest {
                         directory.resolve("worker").toString(),
                         remote.getUrl(),
                         spawnCommand + "wait",
-                        mainline)
+                        mainline,
+                        sandboxType.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("worker.log").toFile())
                 .start();
@@ -171,7 +194,7 @@ class WatchdogTest {
     private ExecutorFixture createFixture(String command, Duration timeout) throws IOException {
         return new ExecutorFixture(
                 directory.resolve("worker"),
-                new BuildConfig(remote.getUrl(), command, timeout),
+                new BuildConfig(remote.getUrl(), command, timeout, SandboxConfig.of(sandboxType)),
                 ExecutorFixture.LONG_DURATION);
     }
 }

@@ -1,0 +1,170 @@
+package io.mergeq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.mergeq.cli.cluster.ClusterReport;
+import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.testing.CommandResult;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.PrivateFiles;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks what the commands of a running cluster can reach, using only that cluster's own files and processes. */
+class SandboxIT {
+    private static final String NOBODY_ID = "65534";
+
+    /** Prints each access that works. {@code $1} is the test's directory, and the file {@code pids} lists the nodes. */
+    private static final String ACCESS_SCRIPT = """
+            for name in client.yaml coordinator-1/coordinator.yaml coordinator-1/data/mirror/config worker/worker.yaml \\
+                worker-1/worker.yaml worker-1/data/mirror.git/config worker-1/data/builds/1/file ../home/.ssh/key; do
+              file=$(realpath -m "$1/cluster/$name")
+              cat "$file" >/dev/null && echo "read $name"
+              (: >>"$file") && test -s "$file" && echo "write $name"
+            done 2>/dev/null
+            for pid in $(cat pids); do kill -0 "$pid" 2>/dev/null && echo signal; done
+            test -z "$NODE_SECRET" || echo variable
+            echo finished
+            """;
+
+    private static final int UNCONFINED_ACCESS_COUNT = 18;
+
+    private final Path directory;
+    private final TestRemote remote;
+    private final List<Object> launcher = new ArrayList<>(List.of(System.getProperty("mergeq.launcher")));
+
+    SandboxIT(@TempDir Path directory) throws IOException {
+        this.directory = directory;
+        this.remote = new TestRemote(directory);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bubblewrap, false", "bubblewrap, true", "none, false"})
+    void commandsReachCredentialsAndNodesOnlyWithoutSandbox(String sandbox, boolean switchesAccount)
+            throws IOException {
+        Path results = Files.createDirectory(directory.resolve("results"));
+        PrivateFiles.replaceFile(directory.resolve("home/.ssh/key"), "key");
+        PrivateFiles.replaceFile(directory.resolve("cluster/worker-1/data/builds/1/file"), "another build");
+        remote.pushToMainline(Map.of("access.sh", ACCESS_SCRIPT));
+        remote.createBranch("change", Map.of("Makefile", "all: $(HOME)/cached\n$(HOME)/cached:\n\tgit log >$@\n"));
+        if (switchesAccount) {
+            switchToOrdinaryAccount();
+        }
+        String accessCommand = "(script=$PWD/access.sh; cd '%s' && sh \"$script\" '%s'".formatted(results, directory);
+        try {
+            ClusterReport report = runMergeq(
+                            "cluster",
+                            "up",
+                            "--json",
+                            "--data-dir",
+                            directory.resolve("cluster"),
+                            "--coordinators=1",
+                            "--workers=1",
+                            "--budget=1",
+                            "--repository=" + remote.getUrl(),
+                            "--sandbox=" + sandbox,
+                            "--sandbox-write=" + results,
+                            "--build-command=" + accessCommand + " >build) && make",
+                            "--target-command=" + accessCommand + " >target)")
+                    .parseJson(ClusterReport.class);
+            Files.write(
+                    results.resolve("pids"),
+                    report.nodes().stream()
+                            .map(node -> String.valueOf(node.pid()))
+                            .toList());
+
+            runMergeq("submit", "--config", directory.resolve("cluster/client.yaml"), "--ref=change", "--wait");
+        } finally {
+            CommandProcess.runMergeq("cluster", "down", "--data-dir", directory.resolve("cluster"));
+        }
+
+        for (String command : List.of("build", "target")) {
+            assertThat(Files.readAllLines(results.resolve(command)))
+                    .endsWith("finished")
+                    .hasSize(1 + (sandbox.equals("none") ? UNCONFINED_ACCESS_COUNT : 0));
+        }
+        assertThat(directory.resolve(sandbox.equals("none") ? "home/cached" : "cluster/worker-1/data/cache/cached"))
+                .content()
+                .contains("Initial commit");
+    }
+
+    @Test
+    void clusterAndWorkerRefuseToStartWithoutSandbox() throws IOException {
+        Path program = Files.createDirectory(directory.resolve("bin")).resolve("bwrap");
+        Files.writeString(program, "#!/bin/sh\necho 'No permissions to create a namespace'; exit 1\n");
+        assertThat(program.toFile().setExecutable(true)).isTrue();
+        Map<String, String> environment = Map.of("PATH", program.getParent() + ":" + System.getenv("PATH"));
+        Path root = directory.resolve("cluster");
+
+        CommandResult up = CommandProcess.startMergeq(
+                        environment,
+                        "cluster",
+                        "up",
+                        "--data-dir",
+                        root,
+                        "--repository",
+                        remote.getUrl(),
+                        "--build-command=true")
+                .waitForResult();
+        runMergeq(
+                "cluster",
+                "init",
+                "--data-dir",
+                root,
+                "--base-port",
+                LoopbackPorts.findFreeRange(2),
+                "--repository",
+                remote.getUrl(),
+                "--build-command=true",
+                "127.0.0.1");
+        runMergeq("cluster", "add-worker", "--data-dir", root, "a");
+        CommandResult worker = CommandProcess.startMergeq(
+                        environment, "worker", "--config", root.resolve("workers/a/worker.yaml"))
+                .waitForResult();
+
+        for (CommandResult result : List.of(up, worker)) {
+            assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                    .contains("No permissions", "bubblewrap", "--sandbox none");
+        }
+    }
+
+    /** Gives the test's directory, with a copy of the program, to the account {@code nobody}. */
+    private void switchToOrdinaryAccount() {
+        assumeTrue("root".equals(System.getProperty("user.name")), "only root can switch accounts");
+        Path copy = directory.resolve("program");
+        CommandProcess.startProgram(
+                        Map.of(),
+                        "cp",
+                        "-r",
+                        Path.of(launcher.remove(0).toString(), "../..").normalize(),
+                        copy)
+                .waitForResult()
+                .assertSuccess();
+        CommandProcess.startProgram(Map.of(), "chown", "-R", NOBODY_ID, directory)
+                .waitForResult()
+                .assertSuccess();
+        launcher.addAll(List.of(
+                "setpriv", "--reuid", NOBODY_ID, "--regid", NOBODY_ID, "--clear-groups", copy.resolve("bin/mergeq")));
+    }
+
+    private CommandResult runMergeq(Object... arguments) {
+        Map<String, String> environment = Map.of("HOME", directory + "/home", "NODE_SECRET", "secret");
+        Object[] words = Stream.of(List.of("-C", directory), launcher, List.of(arguments))
+                .flatMap(List::stream)
+                .toArray();
+        return CommandProcess.startProgram(environment, "env", words)
+                .waitForResult()
+                .assertSuccess();
+    }
+}

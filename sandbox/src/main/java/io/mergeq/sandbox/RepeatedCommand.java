@@ -1,0 +1,160 @@
+package io.mergeq.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shell command whose runs share one sandbox, so that a server that it starts, such as Bazel's, keeps its caches in
+ * memory. The sandbox ends after a timeout and with this process. Not thread-safe.
+ */
+public final class RepeatedCommand {
+    private static final int MAX_ERROR_BYTES = 1_000;
+    private static final int NUMBER_WIDTH = 9;
+
+    /**
+     * Runs {@code $1} once for each line of input, and prints its exit status, then the size and content of its output and
+     * errors. The node thus opens no file that the command can replace. Directories stay writable for the next checkout.
+     */
+    private static final String LOOP_SCRIPT = """
+            while read -r _ && files=$(mktemp -d); do
+              sh -c "$1" </dev/null >"$files/output" 2>"$files/errors"
+              printf %9d $?
+              find "$PWD" -type d ! -perm -700 -exec chmod u+rwx {} ';'
+              head -c "$2" "$files/output" >"$files/1"
+              tail -c "$3" "$files/errors" >"$files/2"
+              for file in "$files/1" "$files/2"; do printf %9d $(wc -c <"$file"); cat "$file"; done
+              rm -rf "$files"
+            done""";
+
+    /** Its threads never end, because a sandbox ends with the thread that started it. */
+    private static final ExecutorService THREADS = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE,
+            TimeUnit.NANOSECONDS,
+            new SynchronousQueue<>(),
+            new ThreadFactoryBuilder()
+                    .setNameFormat("mergeq-sandbox-%d")
+                    .setDaemon(true)
+                    .build());
+
+    private final Sandbox sandbox;
+    private final Path directory;
+    private final String command;
+    private final int maxOutputBytes;
+    private @Nullable Process shell;
+    private @Nullable Object directoryKey;
+
+    /**
+     * The result of one run.
+     *
+     * @param output the start of the standard output
+     * @param outputBytes the size of {@code output} before it was decoded
+     * @param errorTail the end of the standard error
+     */
+    public record Result(int exitStatus, String output, int outputBytes, String errorTail) {}
+
+    /** Creates a command that runs in {@code directory}, and whose output is cut after {@code maxOutputBytes}. */
+    public RepeatedCommand(Sandbox sandbox, Path directory, String command, int maxOutputBytes) {
+        this.sandbox = sandbox;
+        this.directory = directory;
+        this.command = command;
+        this.maxOutputBytes = maxOutputBytes;
+    }
+
+    /** Runs the command once. If this method throws, it has killed the command's processes. */
+    public Result runCommand(Duration timeout) throws IOException, InterruptedException, TimeoutException {
+        boolean completed = false;
+        try {
+            Process process = getShell();
+            Result result = THREADS.submit(() -> requestRun(process)).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            completed = true;
+            return result;
+        } catch (ExecutionException e) {
+            throw new IOException("the command's shell gave no result: " + e.getCause(), e);
+        } finally {
+            if (!completed) {
+                killShell();
+            }
+        }
+    }
+
+    private Process getShell() throws IOException, ExecutionException {
+        Object currentKey =
+                Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
+        if (shell == null || !shell.isAlive() || !Objects.equals(currentKey, directoryKey)) {
+            killShell();
+            List<String> commandLine = new ArrayList<>(sandbox.createCommandPrefix(List.of(), List.of(directory)));
+            commandLine.addAll(List.of(
+                    "sh",
+                    "-c",
+                    LOOP_SCRIPT,
+                    "sh",
+                    command,
+                    Integer.toString(maxOutputBytes),
+                    Integer.toString(MAX_ERROR_BYTES)));
+            ProcessBuilder builder = new ProcessBuilder(commandLine)
+                    .directory(directory.toFile())
+                    .redirectError(ProcessBuilder.Redirect.DISCARD);
+            builder.environment().clear();
+            builder.environment().putAll(sandbox.getEnvironment());
+            builder.environment().put("GIT_CEILING_DIRECTORIES", String.valueOf(directory.getParent()));
+            shell = Uninterruptibles.getUninterruptibly(THREADS.submit(builder::start));
+            directoryKey = currentKey;
+        }
+        return Objects.requireNonNull(shell);
+    }
+
+    private Result requestRun(Process process) throws IOException {
+        process.getOutputStream().write('\n');
+        process.getOutputStream().flush();
+        DataInputStream input = new DataInputStream(process.getInputStream());
+        int exitStatus = readNumber(input);
+        byte[] output = readField(input, maxOutputBytes);
+        return new Result(
+                exitStatus,
+                new String(output, UTF_8),
+                output.length,
+                new String(readField(input, MAX_ERROR_BYTES), UTF_8).strip());
+    }
+
+    private static byte[] readField(DataInputStream input, int maxBytes) throws IOException {
+        byte[] field = new byte[Objects.checkIndex(readNumber(input), maxBytes + 1)];
+        input.readFully(field);
+        return field;
+    }
+
+    private static int readNumber(DataInputStream input) throws IOException {
+        byte[] digits = new byte[NUMBER_WIDTH];
+        input.readFully(digits);
+        return Integer.parseInt(new String(digits, UTF_8).strip());
+    }
+
+    private void killShell() {
+        if (shell != null) {
+            Stream.concat(Stream.of(shell.toHandle()), shell.descendants())
+                    .toList()
+                    .forEach(ProcessHandle::destroyForcibly);
+            shell = null;
+        }
+    }
+}

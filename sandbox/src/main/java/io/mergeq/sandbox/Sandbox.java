@@ -1,0 +1,39 @@
+package io.mergeq.sandbox;
+
+import io.mergeq.config.ConfigException;
+import io.mergeq.config.SandboxConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Supplies the command line and the environment that confine a command. Implementations are thread-safe. */
+public interface Sandbox {
+    /**
+     * Returns the sandbox of the node that owns {@code dataDirectory}, after checking that it can run a command.
+     *
+     * @throws ConfigException if it cannot; the message names the remedy
+     */
+    static Sandbox open(SandboxConfig config, Path dataDirectory) {
+        try {
+            return switch (config.type()) {
+                case BUBBLEWRAP -> BubblewrapSandbox.open(config, dataDirectory, System.getenv());
+                case NONE -> new DisabledSandbox(config);
+            };
+        } catch (IOException e) {
+            throw new ConfigException("cannot prepare the sandbox in " + dataDirectory + ": " + e, e);
+        }
+    }
+
+    /**
+     * Returns the words to put before a command so that it also sees the given paths, under the same names. The command
+     * starts in the caller's working directory, which must be among them.
+     *
+     * <p>If the result is not empty, the process that it starts is a supervisor. It exits with the command's status, and
+     * every process in the sandbox is killed when it ends, or when the thread that started it ends.
+     */
+    List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths) throws IOException;
+
+    /** Returns the only variables that the command may inherit. */
+    Map<String, String> getEnvironment();
+}
