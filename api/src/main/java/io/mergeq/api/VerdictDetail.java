@@ -1,6 +1,7 @@
 package io.mergeq.api;
 
 import io.mergeq.core.queue.FailureReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param build the build that decided the outcome
  * @param mainlineIndex the number of changes that landed before this one
  * @param commit the change's commit on the mainline
+ * @param conflictsWith the change that this one fails together with
+ * @param conflictCandidates up to 5 changes that this one may fail together with, most likely first
  * @param actor the principal that cancelled the change
  */
 public record VerdictDetail(
@@ -19,4 +22,15 @@ public record VerdictDetail(
         @Nullable FailureReason reason,
         @Nullable String target,
         @Nullable String conflictsWith,
-        @Nullable String actor) {}
+        @Nullable List<String> conflictCandidates,
+        @Nullable String actor) {
+    /** Returns {@code message}, followed by the changes that are involved in a conflict. */
+    public String describeOutcome() {
+        if (conflictsWith != null) {
+            return message + " (conflicts with " + conflictsWith + ")";
+        }
+        return conflictCandidates == null
+                ? message
+                : message + " (may conflict with " + String.join(", ", conflictCandidates) + ")";
+    }
+}

@@ -113,7 +113,16 @@ public sealed interface Command {
     }
 
     /** Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. */
-    record FailChange(ChangeId change, @Nullable ChangeId conflictsWith) implements Command {
+    record FailChange(ChangeId change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates)
+            implements Command {
+        public FailChange {
+            conflictCandidates = List.copyOf(conflictCandidates);
+        }
+
+        public FailChange(ChangeId change, @Nullable ChangeId conflictsWith) {
+            this(change, conflictsWith, List.of());
+        }
+
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);

@@ -24,7 +24,9 @@ public sealed interface QueueEvent {
         }
     }
 
-    record ChangeAccepted(ChangeSpec spec, long sequence) implements QueueEvent {
+    /** {@code submitter} is null under rules version 1. */
+    record ChangeAccepted(
+            ChangeSpec spec, long sequence, @Nullable String submitter) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

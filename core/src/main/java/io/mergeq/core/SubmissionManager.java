@@ -52,7 +52,8 @@ final class SubmissionManager {
         state.addToGraph(change);
         state.addPendingSubmission(
                 new Submission(spec, submission.payload(), submission.submitter(), submission.contentDigest()));
-        state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence()));
+        String submitter = state.rulesVersion >= RulesVersion.V2 ? submission.submitter() : null;
+        state.events.add(new QueueEvent.ChangeAccepted(spec, change.getSequence(), submitter));
         if (orphaned) {
             verdicts.scheduleOrphanFailure(change);
         } else if (verdicts.getHolds().hasHeldParent(change)) {

@@ -54,7 +54,9 @@ final class VerdictManager {
 
     void failChange(Command.FailChange command) throws CommandRejectedException {
         PendingChange change = state.requirePendingChange(command.change());
-        Verdict verdict = findBuildFailureVerdict(change, command.conflictsWith());
+        // A coordinator of rules version 1 ignores the candidates, and all must store the same verdict.
+        List<ChangeId> candidates = state.rulesVersion >= RulesVersion.V2 ? command.conflictCandidates() : List.of();
+        Verdict verdict = findBuildFailureVerdict(change, command.conflictsWith(), candidates);
         if (verdict == null) {
             throw new CommandRejectedException(
                     INSUFFICIENT_EVIDENCE, "change " + change + " has no confirmed failure whose assumptions held");
@@ -164,10 +166,11 @@ final class VerdictManager {
             String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
             return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
         }
-        return VerdictRules.hasReachedFailureLimit(change) ? findBuildFailureVerdict(change, null) : null;
+        return VerdictRules.hasReachedFailureLimit(change) ? findBuildFailureVerdict(change, null, List.of()) : null;
     }
 
-    private static @Nullable Verdict findBuildFailureVerdict(PendingChange change, @Nullable ChangeId conflictsWith) {
+    private static @Nullable Verdict findBuildFailureVerdict(
+            PendingChange change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates) {
         MatchingFailure failure = VerdictRules.findConfirmedFailure(change);
         if (failure == null) {
             return null;
@@ -181,6 +184,7 @@ final class VerdictManager {
                 && !completion.report().message().isEmpty()) {
             message += ": " + completion.report().message();
         }
-        return new Verdict.Failed(FailureReason.BUILD_FAILED, message, build, failure.target(), conflictsWith);
+        return new Verdict.Failed(
+                FailureReason.BUILD_FAILED, message, build, failure.target(), conflictsWith, conflictCandidates);
     }
 }

@@ -169,6 +169,7 @@ final class RandomReplay {
     /** Omits the fields that the first release lacks, unless they differ from their defaults. */
     private void describeValue(String text) {
         output.accept(text.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
-                .replaceAll(", (includedDependencies|landedReferrers)=\\[]", ""));
+                .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
+                .replace(", submitter=null", ""));
     }
 }

@@ -31,7 +31,9 @@ public sealed interface LogEvent {
             String change,
             @Nullable String author,
             @Nullable List<String> targets,
-            @Nullable String parent) implements LogEvent, ChangeEvent {
+            @Nullable String parent,
+            @Nullable String submitter)
+            implements LogEvent, ChangeEvent {
         public ChangeAccepted {
             requirePresent("change", change);
         }
@@ -53,7 +55,8 @@ public sealed interface LogEvent {
             @Nullable String message,
             @Nullable String build,
             @Nullable String target,
-            @Nullable String conflictsWith)
+            @Nullable String conflictsWith,
+            @Nullable List<String> conflictCandidates)
             implements LogEvent, ChangeEvent {
         public ChangeFailed {
             requirePresent("change", change);

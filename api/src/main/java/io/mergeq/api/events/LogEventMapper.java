@@ -70,7 +70,11 @@ final class LogEventMapper implements QueueEventVisitor {
     public void visit(QueueEvent.ChangeAccepted accepted) {
         ChangeSpec spec = accepted.spec();
         result = new LogEvent.ChangeAccepted(
-                spec.id().value(), spec.author(), spec.targets(), mapNullable(spec.parent(), ChangeId::value));
+                spec.id().value(),
+                spec.author(),
+                spec.targets(),
+                mapNullable(spec.parent(), ChangeId::value),
+                accepted.submitter());
     }
 
     @Override
@@ -162,7 +166,8 @@ final class LogEventMapper implements QueueEventVisitor {
                     mapper.apply(accepted.change()),
                     accepted.author(),
                     accepted.targets(),
-                    mapNullable(accepted.parent(), mapper));
+                    mapNullable(accepted.parent(), mapper),
+                    accepted.submitter());
         } else if (event instanceof LogEvent.ChangeLanded landed) {
             return new LogEvent.ChangeLanded(mapper.apply(landed.change()), landed.build(), landed.mainlineIndex());
         } else if (event instanceof LogEvent.ChangeFailed failed) {
@@ -172,7 +177,8 @@ final class LogEventMapper implements QueueEventVisitor {
                     failed.message(),
                     failed.build(),
                     failed.target(),
-                    mapNullable(failed.conflictsWith(), mapper));
+                    mapNullable(failed.conflictsWith(), mapper),
+                    failed.conflictCandidates() == null ? null : mapAll(failed.conflictCandidates(), mapper));
         } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
             return new LogEvent.ChangeCancelled(mapper.apply(cancelled.change()), cancelled.actor());
         } else if (event instanceof LogEvent.ChangeMoved moved) {
@@ -193,7 +199,10 @@ final class LogEventMapper implements QueueEventVisitor {
                     failed.message(),
                     mapNullable(failed.build(), BuildId::toString),
                     failed.target(),
-                    mapNullable(failed.conflictsWith(), ChangeId::value));
+                    mapNullable(failed.conflictsWith(), ChangeId::value),
+                    failed.conflictCandidates().isEmpty()
+                            ? null
+                            : mapAll(failed.conflictCandidates(), ChangeId::value));
         }
         return new LogEvent.ChangeCancelled(change, ((Verdict.Cancelled) verdict).actor());
     }

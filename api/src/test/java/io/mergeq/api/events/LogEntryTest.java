@@ -50,7 +50,7 @@ class LogEntryTest {
     private static final List<LandingIntent.Member> MEMBERS = List.of(new LandingIntent.Member(CHANGE.id(), "c1"));
     private static final List<QueueEvent> EVENTS = List.of(
             new QueueEvent.QueueInitialized(8),
-            new QueueEvent.ChangeAccepted(CHANGE, 1),
+            new QueueEvent.ChangeAccepted(CHANGE, 1, "submitter"),
             createResolution(new Verdict.Landed(BUILD.id(), 0)),
             createResolution(
                     new Verdict.Failed(FailureReason.BUILD_FAILED, "message", BUILD.id(), "t", CHANGE.parent())),

@@ -128,8 +128,7 @@ final class ChangePrinter {
                             ? ""
                             : ", held because " + HoldText.describeHold(change.holdReason()));
         }
-        String conflict = verdict.conflictsWith() == null ? "" : " (conflicts with " + verdict.conflictsWith() + ")";
-        return formatEnum(change.state()) + " after " + duration + ": " + verdict.message() + conflict;
+        return formatEnum(change.state()) + " after " + duration + ": " + verdict.describeOutcome();
     }
 
     private String formatInterval(long startMs, @Nullable Long endMs) {

@@ -59,6 +59,9 @@ public final class ExplainCommand implements Callable<Integer> {
             addOptionalRow(fields, "Failed build", verdict.build());
             addOptionalRow(fields, "Failed target", verdict.target());
             addOptionalRow(fields, "Conflicts with", verdict.conflictsWith());
+            if (verdict.conflictCandidates() != null) {
+                fields.addRow("May conflict with", String.join(", ", verdict.conflictCandidates()));
+            }
             if (verdict.build() != null && explanation.change().branch() != null) {
                 fields.addRow("Log", "mergeq logs --build " + verdict.build());
             }

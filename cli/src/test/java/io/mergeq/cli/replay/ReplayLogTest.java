@@ -29,7 +29,7 @@ class ReplayLogTest {
         ReplayLog log = new ReplayLog(WORKLOAD, "run-", 20, converter::addEntry);
         List<LogEntry> verdicts = new ArrayList<>();
         Stream.of(
-                        new LogEntry(1001, new LogEvent.ChangeAccepted("run-a", null, null, null)),
+                        new LogEntry(1001, new LogEvent.ChangeAccepted("run-a", null, null, null, null)),
                         new LogEntry(
                                 1002,
                                 new LogEvent.BuildFunded(
@@ -47,7 +47,7 @@ class ReplayLogTest {
         assertThat(converted)
                 .containsExactly(
                         new LogEntry(0, new LogEvent.BudgetChanged(20, null)),
-                        new LogEntry(100, new LogEvent.ChangeAccepted("a", null, null, null)),
+                        new LogEntry(100, new LogEvent.ChangeAccepted("a", null, null, null, null)),
                         new LogEntry(
                                 200,
                                 new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null)),
@@ -61,7 +61,7 @@ class ReplayLogTest {
         WorkloadTimeConverter converter = new WorkloadTimeConverter(2, acceptedS -> acceptedS.get(0), converted::add);
         int lastIndex = WorkloadTimeConverter.MAX_BUFFERED_ENTRIES;
         for (int index = 0; index <= lastIndex; index++) {
-            converter.addEntry(new LogEntry(1000 + index, new LogEvent.ChangeAccepted("a", null, null, null)));
+            converter.addEntry(new LogEntry(1000 + index, new LogEvent.ChangeAccepted("a", null, null, null, null)));
         }
         assertThat(converted).hasSize(lastIndex + 1);
         assertThat(converted.get(lastIndex).timeS()).isEqualTo(2.0 * lastIndex);

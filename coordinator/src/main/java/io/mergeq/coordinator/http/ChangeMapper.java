@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Lists;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
@@ -146,6 +147,7 @@ final class ChangeMapper {
                     null,
                     null,
                     null,
+                    null,
                     null);
         } else if (verdict instanceof Verdict.Failed failed) {
             return new VerdictDetail(
@@ -156,12 +158,15 @@ final class ChangeMapper {
                     failed.reason(),
                     failed.target(),
                     formatId(failed.conflictsWith()),
+                    failed.conflictCandidates().isEmpty()
+                            ? null
+                            : Lists.transform(failed.conflictCandidates(), ChangeId::value),
                     null);
         }
         String actor = ((Verdict.Cancelled) verdict).actor();
         ChangeId successor = ((Verdict.Cancelled) verdict).supersededBy();
         String message = successor == null ? "requested by " + actor : "superseded by " + successor;
-        return new VerdictDetail(message, null, null, null, null, null, null, actor);
+        return new VerdictDetail(message, null, null, null, null, null, null, null, actor);
     }
 
     private static @Nullable String formatId(@Nullable Object id) {

@@ -132,6 +132,14 @@ public final class ChangeExplainer {
             default -> "Cancelled: ";
         };
         return new ChangeExplanation(
-                change, clock.millis(), null, prefix + verdict.message(), null, null, null, List.of(), List.of());
+                change,
+                clock.millis(),
+                null,
+                prefix + verdict.describeOutcome(),
+                null,
+                null,
+                null,
+                List.of(),
+                List.of());
     }
 }

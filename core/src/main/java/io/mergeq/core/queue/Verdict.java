@@ -1,6 +1,7 @@
 package io.mergeq.core.queue;
 
 import io.mergeq.core.ledger.BuildId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The final state of a change, with its justification. */
@@ -29,14 +30,32 @@ public sealed interface Verdict {
      * The change was rejected.
      *
      * @param conflictsWith the landed change that, by the planner's inference, this one fails together with
+     * @param conflictCandidates the changes that this one may fail together with, most likely first
      */
     record Failed(
             FailureReason reason,
             String message,
             @Nullable BuildId build,
             @Nullable String target,
-            @Nullable ChangeId conflictsWith)
+            @Nullable ChangeId conflictsWith,
+            List<ChangeId> conflictCandidates)
             implements Verdict {
+        public static final int MAX_CONFLICT_CANDIDATES = 5;
+
+        public Failed {
+            conflictCandidates =
+                    conflictCandidates.stream().limit(MAX_CONFLICT_CANDIDATES).toList();
+        }
+
+        public Failed(
+                FailureReason reason,
+                String message,
+                @Nullable BuildId build,
+                @Nullable String target,
+                @Nullable ChangeId conflictsWith) {
+            this(reason, message, build, target, conflictsWith, List.of());
+        }
+
         @Override
         public FinalState state() {
             return FinalState.FAILED;

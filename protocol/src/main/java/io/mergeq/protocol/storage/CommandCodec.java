@@ -54,7 +54,8 @@ public final class CommandCodec {
                 var fail = message.getFailChange();
                 yield new Command.FailChange(
                         new ChangeId(fail.getChange()),
-                        fail.hasConflictsWith() ? new ChangeId(fail.getConflictsWith()) : null);
+                        fail.hasConflictsWith() ? new ChangeId(fail.getConflictsWith()) : null,
+                        ChangeCodec.decodeIds(fail.getConflictCandidatesList()));
             }
             case OPEN_SESSION -> {
                 var open = message.getOpenSession();
@@ -176,7 +177,9 @@ public final class CommandCodec {
 
         @Override
         public void visit(Command.FailChange fail) {
-            var failure = message.getFailChangeBuilder().setChange(fail.change().value());
+            var failure = message.getFailChangeBuilder()
+                    .setChange(fail.change().value())
+                    .addAllConflictCandidates(ChangeCodec.encodeIds(fail.conflictCandidates()));
             if (fail.conflictsWith() != null) {
                 failure.setConflictsWith(fail.conflictsWith().value());
             }

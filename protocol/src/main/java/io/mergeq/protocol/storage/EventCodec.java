@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Converts events to and from event log rows. The row of a resolved change holds only the change's id. */
@@ -30,7 +31,10 @@ public final class EventCodec {
                 new QueueEvent.QueueInitialized(message.getQueueInitialized().getBudget());
             case CHANGE_ACCEPTED -> {
                 var accepted = message.getChangeAccepted();
-                yield new QueueEvent.ChangeAccepted(ChangeCodec.decodeSpec(accepted.getSpec()), accepted.getSequence());
+                yield new QueueEvent.ChangeAccepted(
+                        ChangeCodec.decodeSpec(accepted.getSpec()),
+                        accepted.getSequence(),
+                        accepted.hasSubmitter() ? accepted.getSubmitter() : null);
             }
             case CHANGE_RESOLVED ->
                 new QueueEvent.ChangeResolved(outcomeLookup.apply(
@@ -92,6 +96,7 @@ public final class EventCodec {
             message.getChangeAcceptedBuilder()
                     .setSpec(ChangeCodec.encodeSpec(accepted.spec()))
                     .setSequence(accepted.sequence());
+            Optional.ofNullable(accepted.submitter()).ifPresent(message.getChangeAcceptedBuilder()::setSubmitter);
         }
 
         @Override

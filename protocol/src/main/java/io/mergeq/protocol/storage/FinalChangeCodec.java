@@ -48,7 +48,8 @@ public final class FinalChangeCodec {
         } else if (verdict instanceof Verdict.Failed failed) {
             var failure = message.getFailedBuilder()
                     .setReason(EnumCodec.convertEnum(failed.reason(), TypesProto.Verdict.Failed.Reason.class))
-                    .setMessage(failed.message());
+                    .setMessage(failed.message())
+                    .addAllConflictCandidates(ChangeCodec.encodeIds(failed.conflictCandidates()));
             if (failed.build() != null) {
                 failure.setBuildId(failed.build().value());
             }
@@ -86,7 +87,8 @@ public final class FinalChangeCodec {
                         failed.getMessage(),
                         failed.hasBuildId() ? new BuildId(failed.getBuildId()) : null,
                         failed.hasTarget() ? failed.getTarget() : null,
-                        failed.hasConflictsWith() ? new ChangeId(failed.getConflictsWith()) : null);
+                        failed.hasConflictsWith() ? new ChangeId(failed.getConflictsWith()) : null,
+                        ChangeCodec.decodeIds(failed.getConflictCandidatesList()));
             }
             case CANCELLED -> {
                 var cancelled = message.getCancelled();

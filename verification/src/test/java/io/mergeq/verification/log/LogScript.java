@@ -30,14 +30,14 @@ final class LogScript {
     private static LogEvent parseEvent(String keyword, String id, List<String> arguments) {
         return switch (keyword) {
             case "accept" ->
-                new LogEvent.ChangeAccepted(id, null, arguments.isEmpty() ? List.of("t") : arguments, null);
-            case "stack" -> new LogEvent.ChangeAccepted(id, null, List.of("t"), arguments.get(0));
+                new LogEvent.ChangeAccepted(id, null, arguments.isEmpty() ? List.of("t") : arguments, null, null);
+            case "stack" -> new LogEvent.ChangeAccepted(id, null, List.of("t"), arguments.get(0), null);
             case "land" ->
                 new LogEvent.ChangeLanded(
                         id, arguments.get(0), arguments.size() > 1 ? Long.valueOf(arguments.get(1)) : null);
             case "fail" ->
                 new LogEvent.ChangeFailed(
-                        id, arguments.isEmpty() ? "build_failed" : arguments.get(0), null, null, null, null);
+                        id, arguments.isEmpty() ? "build_failed" : arguments.get(0), null, null, null, null, null);
             case "cancel_change" -> new LogEvent.ChangeCancelled(id, null);
             case "budget" -> new LogEvent.BudgetChanged(Integer.parseInt(id), null);
             case "cancel" -> new LogEvent.BuildCancelRequested(id, null, null);
