@@ -140,9 +140,8 @@ final class DependencyGraph {
         return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
     }
 
-    /** Returns at least the changes whose only dependency on one of their targets is {@code change}, with repetitions. */
-    List<PendingChange> listSuccessors(PendingChange change) {
-        List<PendingChange> successors = new ArrayList<>();
+    /** Returns at least the changes whose only dependency on one of their targets is {@code change}. */
+List<PendingChange> listSuccessors(PendingChange change) { Set<PendingChange> successors = new LinkedHashSet<>();
         for (TargetQueue queue : change.getConflictQueues()) {
             for (PendingChange successor : queue.getChangesBehind(change)) {
                 successors.add(successor);
@@ -151,7 +150,7 @@ final class DependencyGraph {
                 }
             }
         }
-        return successors;
+        return List.copyOf(successors);
     }
 
     private void forEachContainingQueue(PendingChange change, Consumer<TargetQueue> action) {
