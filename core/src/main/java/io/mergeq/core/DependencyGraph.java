@@ -141,7 +141,8 @@ final class DependencyGraph {
     }
 
     /** Returns at least the changes whose only dependency on one of their targets is {@code change}. */
-List<PendingChange> listSuccessors(PendingChange change) { Set<PendingChange> successors = new LinkedHashSet<>();
+    List<PendingChange> listSuccessors(PendingChange change) {
+        Set<PendingChange> successors = new LinkedHashSet<>();
         for (TargetQueue queue : change.getConflictQueues()) {
             for (PendingChange successor : queue.getChangesBehind(change)) {
                 successors.add(successor);

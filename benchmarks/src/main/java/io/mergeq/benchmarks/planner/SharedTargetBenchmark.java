@@ -1,23 +1,23 @@
 package io.mergeq.benchmarks.planner;
 
-import java.util.ArrayList;
 import io.mergeq.core.Build;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.Transition;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.Command;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.InMemoryChangeHistory;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import io.mergeq.core.QueueSnapshot;
-import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.ledger.SessionId;
-import java.util.stream.Stream;
-import io.mergeq.core.Transition;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** The heap and the time per command of the state machine alone, when every pending change shares one target and has a build. */
@@ -54,7 +54,8 @@ public final class SharedTargetBenchmark implements Runnable {
             }
         }
         System.gc();
-        long heapBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+        long heapBytes =
+                Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
 
         QueueSnapshot snapshot = times.measureStep("snapshot", machine::createSnapshot);
         times.measureStep("restore", () -> QueueStateMachine.restoreSnapshot(snapshot, history));
@@ -65,15 +66,23 @@ public final class SharedTargetBenchmark implements Runnable {
         applyCommand("land-all", new Command.ResumeLanding("admin"));
 
         times.printSummary(pendingCount + "-pending");
-        System.out.printf(Locale.ROOT, "landed %d, live heap %.1f MB%n", machine.getView().getFinalCount(FinalState.LANDED), heapBytes / 1e6);
+        System.out.printf(
+                Locale.ROOT,
+                "landed %d, live heap %.1f MB%n",
+                machine.getView().getFinalCount(FinalState.LANDED),
+                heapBytes / 1e6);
     }
 
     private ChangeId submitAndBuildChange(int index, List<ChangeId> omittedIds) {
         ChangeId id = new ChangeId("change-" + index);
-        List<String> targets = Stream.concat(Stream.of("own-" + index), IntStream.range(0, sharedTargetCount).mapToObj(number -> "shared-" + number)).toList();
+        List<String> targets = Stream.concat(
+                        Stream.of("own-" + index),
+                        IntStream.range(0, sharedTargetCount).mapToObj(number -> "shared-" + number))
+                .toList();
         applyCommand("submit", SyntheticQueue.createSubmission(id.value(), targets));
         applyCommand("fund", new Command.FundBuild(id, BuildKind.SPECULATIVE, omittedIds));
-        Build build = machine.getView().getLedger().getChargedBuilds().iterator().next();
+        Build build =
+                machine.getView().getLedger().getChargedBuilds().iterator().next();
         times.measureStep("request", () -> machine.createBuildRequest(build));
         applyCommand("finish", new Command.FinishBuild(build.getId(), SESSION, BuildReport.of(BuildResult.PASSED)));
         return id;

@@ -1,13 +1,14 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.Command;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.queue.ChangeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UrgentLandingTest {
@@ -39,7 +40,10 @@ class UrgentLandingTest {
 
     @Test
     void moveWaitsForOpenIntent() throws IOException {
-        assertThat(Stream.generate(queue::runStep).limit(10).anyMatch(result -> queue.getMainline().getIntent() != null)).isTrue();
+        assertThat(Stream.generate(queue::runStep)
+                        .limit(10)
+                        .anyMatch(result -> queue.getMainline().getIntent() != null))
+                .isTrue();
         queue.applyCommand(URGENCY);
         assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix]");
 
