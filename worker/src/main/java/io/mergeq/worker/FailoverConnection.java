@@ -1,5 +1,6 @@
 package io.mergeq.worker;
 
+import io.mergeq.loop.Backoff;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
@@ -24,7 +25,7 @@ final class FailoverConnection {
     private long generation;
 
     private long acknowledgementDeadlineMs;
-    private long backoffMs = MIN_BACKOFF_MS;
+    private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
     private boolean closed;
 
     FailoverConnection(
@@ -77,15 +78,14 @@ final class FailoverConnection {
     private void receiveMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.GrantLease) {
             acknowledgementDeadlineMs = loop.getNowMs() + ACKNOWLEDGEMENT_TIMEOUT_MS;
-            backoffMs = MIN_BACKOFF_MS;
+            backoff.resetDelay();
         }
         onMessage.accept(message);
     }
 
     private void failOver() {
         closeStream();
-        loop.scheduleTask(random.nextLong(backoffMs / 2, backoffMs), this::openNextStream);
-        backoffMs = Math.min(MAX_BACKOFF_MS, backoffMs * 2);
+        loop.scheduleTask(backoff.takeJitteredDelayMs(random), this::openNextStream);
     }
 
     private void closeStream() {

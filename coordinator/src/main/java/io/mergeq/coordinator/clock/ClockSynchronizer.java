@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.clock;
 
+import io.mergeq.loop.Backoff;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.loop.EventLoop;
 import java.util.ArrayList;
@@ -51,30 +52,30 @@ public final class ClockSynchronizer {
         localOffsetMs = clock.getWallTimeMs() - loop.getNowMs();
         inheritedOffsetMs = clock.getNowMs() - loop.getNowMs();
         updateClock();
-        peers.forEach(peer -> pollPeer(peer, MAX_SAMPLE_COUNT, MIN_RETRY_DELAY_MS));
+        peers.forEach(peer -> pollPeer(peer, MAX_SAMPLE_COUNT, new Backoff(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS)));
     }
 
     public void stop() {
         stopped = true;
     }
 
-    private void pollPeer(PeerService peer, int remainingSampleCount, long retryDelayMs) {
+    private void pollPeer(PeerService peer, int remainingSampleCount, Backoff backoff) {
         if (stopped) {
             return;
         }
         long sentAtMs = loop.getNowMs();
-        Runnable retry = () -> pollPeer(peer, remainingSampleCount, Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS));
         loop.handleCompletion(
                 peer.readWallTime(),
                 wallTimeMs -> {
+                    backoff.resetDelay();
                     peerOffsetsMs.merge(peer, wallTimeMs - loop.getNowMs(), Math::max);
                     if (loop.getNowMs() - sentAtMs > MAX_ACCURATE_ROUND_TRIP_MS && remainingSampleCount > 1) {
                         loop.scheduleTask(
-                                SAMPLE_INTERVAL_MS, () -> pollPeer(peer, remainingSampleCount - 1, MIN_RETRY_DELAY_MS));
+                                SAMPLE_INTERVAL_MS, () -> pollPeer(peer, remainingSampleCount - 1, backoff));
                     }
                     updateClock();
                 },
-                error -> loop.scheduleTask(retryDelayMs, retry));
+                error -> loop.scheduleTask(backoff.takeDelayMs(), () -> pollPeer(peer, remainingSampleCount, backoff)));
     }
 
     private void updateClock() {
