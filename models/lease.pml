@@ -16,6 +16,7 @@
 // check: fail -DGRANT_WITHOUT_QUORUM
 // check: fail -DFORGET_RELEASED_BUILDS
 // check: fail -DACCEPT_LATE_FIRST_GRANT
+// check: fail -DACCEPT_EARLIER_HEARTBEAT
 // check: fail -DRENEW_WHILE_SUSPECTED
 // check: fail -DKEEP_TIMER_AFTER_EARLIER_RELEASE
 
@@ -158,6 +159,12 @@ end:
   od
 }
 
+inline discard_heartbeats() {
+  sent_age = MAX_AGE; confirmed_age = MAX_AGE; deposed_age = MAX_AGE; renewed_age = MAX_AGE;
+  for (grant_index : 0 .. GRANT_COUNT - 1) { grants[grant_index].remaining = 0 }
+  grant_index = 0
+}
+
 #define GRANT grants[_pid - 1]
 #ifdef ACCEPT_LATE_FIRST_GRANT
 #define IS_GRANT_USABLE true
@@ -179,6 +186,15 @@ end:
        released = released | GRANT.released;
        remaining = (GRANT.remaining > remaining -> GRANT.remaining : remaining);
        opening_age = (remaining > 0 -> 0 : opening_age)
+     }
+  // A late first grant gives no lease. The session's age then counts from that heartbeat.
+  :: d_step {
+       !ended && !IS_GRANT_USABLE && GRANT.remaining > 0 ->
+       released = released | GRANT.released;
+       opening_age = GRANT.lease - GRANT.remaining;
+#ifndef ACCEPT_EARLIER_HEARTBEAT
+       discard_heartbeats()
+#endif
      }
   od
 }

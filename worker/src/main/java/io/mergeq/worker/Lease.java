@@ -7,21 +7,29 @@ final class Lease {
     /** Builds are aborted this fraction of the lease before its deadline, which gives them time to stop. */
     private static final double ABORT_MARGIN_FRACTION = 0.1;
 
-    private final long createdAtMs;
+    /** A first grant is valid only within one lease of this time, during which the session cannot expire. */
+    private long openingStartedAtMs;
+
+    private long minHeartbeatAtMs = Long.MIN_VALUE;
     private boolean granted;
     private long deadlineMs = Long.MIN_VALUE;
     private long abortAtMs = Long.MAX_VALUE;
 
     Lease(long createdAtMs) {
-        this.createdAtMs = createdAtMs;
+        openingStartedAtMs = createdAtMs;
     }
 
     /** Applies {@code grant}, and returns whether it extended the lease. */
     boolean applyGrant(CoordinatorMessage.GrantLease grant, long nowMs) {
-        if (!granted && nowMs >= createdAtMs + grant.leaseMs()) {
-            // The session may have been opened, expired and reopened, and builds released by that expiry may be in
-            // flight.
-            abortAtMs = nowMs;
+        if (grant.heartbeatSentAtMs() < minHeartbeatAtMs) {
+            return false;
+        }
+        if (!granted && nowMs >= openingStartedAtMs + grant.leaseMs()) {
+            // The session may have expired and reopened, so this grant and those in flight may list released builds. It does
+            // prove a renewal, so the grant of a later heartbeat is valid.
+            openingStartedAtMs = grant.heartbeatSentAtMs();
+            minHeartbeatAtMs = nowMs + 1;
+            return false;
         }
         long grantedDeadlineMs = grant.heartbeatSentAtMs() + grant.leaseMs();
         if (hasLapsed(nowMs) || grantedDeadlineMs <= deadlineMs) {

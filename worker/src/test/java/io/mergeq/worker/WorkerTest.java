@@ -134,13 +134,23 @@ class WorkerTest {
     }
 
     @Test
-    void sessionThatMayHaveExpiredBeforeItsFirstGrantIsNotUsed() throws IOException {
+    void sessionThatMayHaveExpiredIsUsedOnlyAfterTheGrantOfALaterHeartbeat() throws IOException {
         fixture.loop.advanceTime(70_000);
+        deliverGrant(69_500, BUILD);
         deliverGrant(70_000, BUILD);
         deliverStart(1);
-
         assertThat(readActivity("build_started")).isEmpty();
-        assertThat(fixture.messages).contains(new WorkerMessage.CloseSession(SESSION, false));
+
+        fixture.loop.advanceTime(WorkerFixture.LEASE_MS);
+        deliverGrant(fixture.loop.getNowMs(), BUILD);
+        deliverStart(1);
+        assertThat(readActivity("build_started")).isEmpty();
+
+        fixture.loop.advanceTime(500);
+        deliverGrant(fixture.loop.getNowMs(), BUILD);
+        deliverStart(1);
+        assertThat(readActivity("build_started")).hasSize(1);
+        assertThat(fixture.messages).doesNotContain(new WorkerMessage.CloseSession(SESSION, false));
     }
 
     @Test
