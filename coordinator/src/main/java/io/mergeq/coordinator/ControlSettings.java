@@ -1,21 +1,13 @@
 package io.mergeq.coordinator;
 
 import io.mergeq.planner.Policy;
-import java.util.List;
 
 /**
  * The parameters of a coordinator's decisions.
  *
- * @param peerIds the other coordinators
  * @param initialBudget the budget of a new queue
  * @param leaseMs the lease duration of the sessions that this coordinator opens
  * @param leaseMarginMs how long after the end of a lease the leader waits before it releases the session's slots
  */
 public record ControlSettings(
-        String nodeId,
-        List<String> peerIds,
-        int initialBudget,
-        Policy policy,
-        long leaseMs,
-        long leaseMarginMs,
-        long suspicionTimeoutMs) {}
+        String nodeId, int initialBudget, Policy policy, long leaseMs, long leaseMarginMs, long suspicionTimeoutMs) {}

@@ -25,10 +25,6 @@ final class NodeOptions {
         Timings timings = config.timings();
         return new ControlSettings(
                 config.nodeId(),
-                config.peers().stream()
-                        .map(Peer::id)
-                        .filter(id -> !id.equals(config.nodeId()))
-                        .toList(),
                 config.budget(),
                 policy,
                 timings.leaseDuration().toMillis(),
@@ -48,6 +44,7 @@ final class NodeOptions {
                 new RpcAddress(
                         config.listenHost(), config.getSelf().grpcAddress().port()),
                 members,
+                config.getHttpUrl(config.getSelf()),
                 config.credentials().peerToken().value(),
                 config.credentials()::isWorkerToken,
                 config.tls()
@@ -63,6 +60,7 @@ final class NodeOptions {
                 defaults.directory(),
                 config.timings().electionTimeout(),
                 config.timings().snapshotInterval(),
-                defaults.snapshotEntryCount());
+                defaults.snapshotEntryCount(),
+                defaults.demotionTimeout());
     }
 }

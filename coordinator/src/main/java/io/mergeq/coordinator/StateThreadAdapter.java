@@ -4,6 +4,7 @@ import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
@@ -18,6 +19,7 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     private final QueueReplica replica;
     private final QueueStore store;
     private final ModeCheck modeCheck;
+    private volatile int rulesVersion;
 
     StateThreadAdapter(ThreadEventLoop loop, QueueReplica replica, QueueStore store, ModeCheck modeCheck) {
         this.loop = loop;
@@ -30,7 +32,7 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
         loop.executeAndWait(() -> {
             replica.applyEntries(entries);
-            modeCheck.checkState();
+            observeState();
         });
     }
 
@@ -53,6 +55,11 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     }
 
     @Override
+    public boolean allowsMembershipChanges() {
+        return rulesVersion >= RulesVersion.V2;
+    }
+
+    @Override
     public CapturedSnapshot captureSnapshot() {
         CompletableFuture<PreparedSnapshot> snapshot = new CompletableFuture<>();
         loop.executeAndWait(() -> snapshot.complete(store.prepareSnapshot()));
@@ -63,13 +70,18 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     public void loadSnapshot(Path directory) {
         loop.executeAndWait(() -> {
             replica.loadSnapshot(directory);
-            modeCheck.checkState();
+            observeState();
         });
     }
 
     @Override
     public void onFatalError(Throwable cause) {
         loop.stopWithError(cause);
+    }
+
+    private void observeState() {
+        modeCheck.checkState();
+        rulesVersion = store.getView().getRulesVersion();
     }
 
     private void finishReplay() {

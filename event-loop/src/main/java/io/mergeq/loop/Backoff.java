@@ -1,6 +1,7 @@
 package io.mergeq.loop;
 
 import java.util.random.RandomGenerator;
+
 /** The delays between the attempts of one operation, which double up to a limit. Not thread-safe. */
 public final class Backoff {
     private final long minDelayMs;

@@ -1,10 +1,12 @@
 package io.mergeq.loop;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class BackoffTest {
     private final Backoff backoff = new Backoff(100, 500);
 
@@ -18,7 +20,11 @@ class BackoffTest {
     @Test
     void jitterShortensTheDelayByAtMostAHalf() {
         Random random = new Random(1);
-        List<Long> delaysMs = Stream.generate(() -> backoff.takeJitteredDelayMs(random)).limit(100).skip(3).distinct().toList();
+        List<Long> delaysMs = Stream.generate(() -> backoff.takeJitteredDelayMs(random))
+                .limit(100)
+                .skip(3)
+                .distinct()
+                .toList();
         assertThat(delaysMs).hasSizeGreaterThan(50).allMatch(delayMs -> delayMs >= 250 && delayMs <= 500);
     }
 }

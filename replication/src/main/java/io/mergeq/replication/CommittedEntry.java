@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry that a quorum has on disk.
  *
- * @param index increases strictly. It skips one entry of Raft's own for each term, which commits before that term's leader starts
+ * @param index increases strictly. It skips one entry of Raft's own for each term, which commits before that term's leader starts,
+ *     and those that change the membership
  * @param context what {@link ReplicatedLog#propose} was given; null on other nodes, during replay, and if the proposal
  *     has already failed with an unknown outcome
  */

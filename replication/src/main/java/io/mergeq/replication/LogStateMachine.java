@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onReady} and {@link #onFatalError}. An exception from any
- * method but {@link #captureSnapshot} is fatal.
+ * The consumer of a {@link ReplicatedLog}. Calls never overlap, except for {@link #onReady}, {@link #allowsMembershipChanges}
+ * and {@link #onFatalError}. An exception from any method but {@link #captureSnapshot} is fatal.
  *
  * <p>The state machine must start empty in every process: it receives the latest snapshot, if one exists, and then every
  * later entry.
@@ -23,6 +23,9 @@ public interface LogStateMachine<C> {
 
     /** This node no longer leads. Follows each {@link #onLeaderStart} at most once. */
     void onLeaderStop();
+
+    /** Returns whether the applied entries show that no member runs a release whose members are fixed. */
+    boolean allowsMembershipChanges();
 
     /** Captures the current state. No entry is applied until this returns. */
     CapturedSnapshot captureSnapshot();

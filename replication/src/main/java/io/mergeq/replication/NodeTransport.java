@@ -2,10 +2,10 @@ package io.mergeq.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.InsecureServerCredentials;
-import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptors;
@@ -18,10 +18,12 @@ import io.mergeq.replication.TransportOptions.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,15 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTransport implements AutoCloseable {
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+    /** The parameters of a channel. {@code trustModifiedAtMs} is the modification time of the trusted certificates. */
+    private record Route(RpcAddress address, long trustModifiedAtMs) {}
+
     private final TransportOptions options;
     private final NettyServerBuilder serverBuilder;
-    private final Map<String, ManagedChannel> peerChannels = new TreeMap<>();
+    private final ChannelFactory channelFactory;
+    private final Map<String, PeerChannel> peerChannels = new ConcurrentHashMap<>();
+    private final Map<String, Route> announcedRoutes = new HashMap<>();
+    private boolean closed;
     private @Nullable Server server;
 
     public NodeTransport(TransportOptions options) throws IOException {
@@ -49,11 +57,11 @@ public final class NodeTransport implements AutoCloseable {
                 .keepAliveTime(ChannelFactory.KEEPALIVE_INTERVAL_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(ChannelFactory.KEEPALIVE_INTERVAL_SECONDS / 2, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        ChannelFactory channelFactory =
+        channelFactory =
                 new ChannelFactory(options.clusterId(), options.peerToken(), tls == null ? null : tls.caCertificate());
         options.members().forEach((memberId, memberAddress) -> {
             if (!memberId.equals(options.nodeId())) {
-                peerChannels.put(memberId, channelFactory.createChannel(memberAddress));
+                getChannel(memberId).replaceDelegate(channelFactory.createChannel(memberAddress));
             }
         });
     }
@@ -71,18 +79,35 @@ public final class NodeTransport implements AutoCloseable {
         addService(service, options.isWorkerToken());
     }
 
-    /** Returns the sorted ids of the other coordinators. */
+    /** Returns the sorted ids of the other coordinators whose addresses are known. */
     public List<String> getPeerIds() {
-        return List.copyOf(peerChannels.keySet());
+        return Maps.filterValues(peerChannels, PeerChannel::hasAddress).keySet().stream()
+                .sorted()
+                .toList();
     }
 
-    /** Returns the shared, authenticated channel to another coordinator. */
+    /** Returns the shared, authenticated channel to another coordinator. Its calls fail while that has no known address. */
     public Channel getPeerChannel(String peerId) {
-        Channel channel = peerChannels.get(peerId);
-        if (channel == null) {
-            throw new IllegalArgumentException("peerId " + peerId + " is not among " + peerChannels.keySet());
-        }
-        return channel;
+        return getChannel(peerId);
+    }
+
+    /**
+     * Connects to the {@code announcedAddresses} of the coordinators that the configuration does not name, and disconnects from
+     * {@code removedIds}. A new coordinator may have a new authority, so its channel follows the trusted certificates on disk.
+     */
+    public synchronized void updatePeers(Map<String, RpcAddress> announcedAddresses, Set<String> removedIds) {
+        TlsFiles tls = options.tls();
+        long trustModifiedAtMs = tls == null ? 0 : tls.caCertificate().toFile().lastModified();
+        removedIds.forEach(peerId -> getChannel(peerId).replaceDelegate(null));
+        announcedAddresses.forEach((peerId, address) -> {
+            Route route = new Route(address, trustModifiedAtMs);
+            if (!closed
+                    && !options.members().containsKey(peerId)
+                    && !removedIds.contains(peerId)
+                    && !route.equals(announcedRoutes.put(peerId, route))) {
+                getChannel(peerId).replaceDelegate(channelFactory.createChannel(address));
+            }
+        });
     }
 
     public TransportOptions getOptions() {
@@ -101,7 +126,7 @@ public final class NodeTransport implements AutoCloseable {
 
     @Override
     public void close() {
-        peerChannels.values().forEach(ManagedChannel::shutdownNow);
+        closeChannels();
         if (server != null) {
             try {
                 server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -109,6 +134,15 @@ public final class NodeTransport implements AutoCloseable {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    private synchronized void closeChannels() {
+        closed = true;
+        peerChannels.values().forEach(channel -> channel.replaceDelegate(null));
+    }
+
+    private PeerChannel getChannel(String peerId) {
+        return peerChannels.computeIfAbsent(peerId, PeerChannel::new);
     }
 
     private void addService(BindableService service, Predicate<String> isValidToken) {

@@ -9,11 +9,17 @@ import java.time.Duration;
  * @param directory holds the log, the vote and the snapshots; created if absent
  * @param snapshotInterval the longest time between snapshots while entries are applied
  * @param snapshotEntryCount the number of applied entries that triggers a snapshot earlier
+ * @param demotionTimeout how long a voter may leave polls unanswered before the leader makes it a learner
  */
 public record RaftLogOptions(
-        Path directory, Duration electionTimeout, Duration snapshotInterval, int snapshotEntryCount) {
+        Path directory,
+        Duration electionTimeout,
+        Duration snapshotInterval,
+        int snapshotEntryCount,
+        Duration demotionTimeout) {
     /** Returns the production settings. */
     public static RaftLogOptions createDefault(Path directory) {
-        return new RaftLogOptions(directory, Duration.ofMillis(600), Duration.ofMinutes(10), 20_000);
+        return new RaftLogOptions(
+                directory, Duration.ofMillis(600), Duration.ofMinutes(10), 20_000, Duration.ofSeconds(5));
     }
 }

@@ -32,6 +32,14 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Returns the id of the node that this one believes to lead, which may be its own. */
     Optional<String> findLeaderId();
 
+    /** Returns the membership at the end of this node's log, or the configured one while that log is empty. */
+    Membership getMembership();
+
+    /** Returns whether no entry has been proposed since a recovery that may have lost committed entries. */
+    default boolean mayHaveLostEntries() {
+        return false;
+    }
+
     ReplicationStatus getStatus();
 
     /** Stops the node. The state machine receives no call after this returns. */

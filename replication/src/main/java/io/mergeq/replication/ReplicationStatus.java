@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * A node's local view, for health reports.
  *
- * @param ready whether the node has passed the restart gate and has heard from a leader within an election timeout
+ * @param ready whether the node has passed the restart gate, is a voter and has heard from a leader within an election timeout
  * @param awaitedPeerIds the peers whose answer the restart gate still needs
  */
 public record ReplicationStatus(

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.clock;
 
-import io.mergeq.loop.Backoff;
 import io.mergeq.coordinator.routing.PeerService;
+import io.mergeq.loop.Backoff;
 import io.mergeq.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,8 +70,7 @@ public final class ClockSynchronizer {
                     backoff.resetDelay();
                     peerOffsetsMs.merge(peer, wallTimeMs - loop.getNowMs(), Math::max);
                     if (loop.getNowMs() - sentAtMs > MAX_ACCURATE_ROUND_TRIP_MS && remainingSampleCount > 1) {
-                        loop.scheduleTask(
-                                SAMPLE_INTERVAL_MS, () -> pollPeer(peer, remainingSampleCount - 1, backoff));
+                        loop.scheduleTask(SAMPLE_INTERVAL_MS, () -> pollPeer(peer, remainingSampleCount - 1, backoff));
                     }
                     updateClock();
                 },

@@ -20,6 +20,7 @@ import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,14 @@ public final class Controller {
     }
 
     private List<PeerService> getPeers() {
-        return settings.peerIds().stream().map(peersById).toList();
+        return selectPeers(log.getMembership().getMemberIds());
+    }
+
+    private List<PeerService> selectPeers(Set<String> memberIds) {
+        return memberIds.stream()
+                .filter(id -> !id.equals(settings.nodeId()))
+                .map(peersById)
+                .toList();
     }
 
     private void startTerm(long term) {
@@ -157,7 +165,11 @@ public final class Controller {
             }
             Long term = replica.getLeaderTerm();
             if (term != null) {
-                clockSynchronizer = new ClockSynchronizer(loop, replica.getClock(), getPeers(), () -> startTerm(term));
+                clockSynchronizer = new ClockSynchronizer(
+                        loop,
+                        replica.getClock(),
+                        selectPeers(log.getMembership().voterIds()),
+                        () -> startTerm(term));
                 clockSynchronizer.start();
             }
         }

@@ -63,6 +63,10 @@ final class LeaderTerm implements LeaderService {
     }
 
     void start() {
+        if (log.mayHaveLostEntries()) {
+            // Workers may run builds whose ids this leader will assign again.
+            leases.expireAllSessions();
+        }
         handleTick();
         planningStopper = planner.startPlanning(clock, this::executeRound);
     }

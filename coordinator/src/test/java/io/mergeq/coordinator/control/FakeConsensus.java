@@ -3,6 +3,7 @@ package io.mergeq.coordinator.control;
 import com.google.protobuf.ByteString;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationStatus;
@@ -105,6 +106,11 @@ final class FakeConsensus {
         @Override
         public Optional<String> findLeaderId() {
             return Optional.ofNullable(isolatedNodeIds.contains(nodeId) ? null : leaderId);
+        }
+
+        @Override
+        public Membership getMembership() {
+            return Membership.ofVoters(VirtualCluster.NODE_IDS);
         }
 
         @Override

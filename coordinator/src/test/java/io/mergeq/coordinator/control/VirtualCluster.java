@@ -56,14 +56,7 @@ final class VirtualCluster {
             stores.put(nodeId, QueueStore.createInMemory());
             QueueReplica replica = new QueueReplica(
                     loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);
-            ControlSettings settings = new ControlSettings(
-                    nodeId,
-                    NODE_IDS.stream().filter(id -> !id.equals(nodeId)).toList(),
-                    BUDGET,
-                    Policy.SINGLE_PATH,
-                    60_000,
-                    5_000,
-                    10_000);
+            ControlSettings settings = new ControlSettings(nodeId, BUDGET, Policy.SINGLE_PATH, 60_000, 5_000, 10_000);
             Controller controller = new Controller(
                     settings,
                     loop,

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import com.google.protobuf.ByteString;
 import io.mergeq.coordinator.control.Proposal;
+import io.mergeq.replication.Membership;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +47,10 @@ final class Consensus {
 
     void putNode(SimulatedLog node) {
         nodes.put(node.process.hostName, node);
+    }
+
+    Membership getMembership() {
+        return Membership.ofVoters(nodes.keySet());
     }
 
     Optional<Term> findLatestTerm() {

@@ -33,14 +33,11 @@ final class SimulatedCluster {
                 .mapToObj(index -> "coordinator-" + index)
                 .toList();
         for (String nodeId : nodeIds) {
-            List<String> peerIds =
-                    nodeIds.stream().filter(id -> !id.equals(nodeId)).toList();
             long leaseMs = environment.drawElement(LEASE_DURATIONS_MS);
             coordinators.put(
                     nodeId,
                     new CoordinatorHost(
-                            this,
-                            new ControlSettings(nodeId, peerIds, budget, Policy.DEFAULT, leaseMs, 5_000, 10_000)));
+                            this, new ControlSettings(nodeId, budget, Policy.DEFAULT, leaseMs, 5_000, 10_000)));
         }
         coordinators.values().forEach(Host::startProcess);
     }

@@ -6,6 +6,7 @@ import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.core.Command;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CommittedEntry;
+import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
@@ -73,6 +74,11 @@ final class SimulatedLog implements ReplicatedLog<Proposal> {
     @Override
     public Optional<String> findLeaderId() {
         return knownLeaderId;
+    }
+
+    @Override
+    public Membership getMembership() {
+        return consensus.getMembership();
     }
 
     @Override

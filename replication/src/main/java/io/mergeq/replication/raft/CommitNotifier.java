@@ -1,7 +1,6 @@
 package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import java.util.Map;
 
 /**
  * Tells followers of a new commit index at once. SOFAJRaft sends it only with the next entry or heartbeat, which delays
@@ -10,7 +9,7 @@ import java.util.Map;
  * <p>The notice is an ordinary empty append, so a follower checks its term and log match as usual. It follows the entries on
  * the ordered stream, and its response is not needed.
  */
-record CommitNotifier(String groupId, String nodeId, Map<String, PeerStateClient> peers) {
+record CommitNotifier(String groupId, String nodeId, RaftPeers peers) {
     private static final int TIMEOUT_MS = 5000;
 
     /** Announces the committed entry at {@code position}, which this node appended as the leader of the entry's term. */
@@ -22,7 +21,7 @@ record CommitNotifier(String groupId, String nodeId, Map<String, PeerStateClient
                 .setPrevLogTerm(position.term())
                 .setPrevLogIndex(position.index())
                 .setCommittedIndex(position.index());
-        peers.forEach((peerId, peer) -> {
+        peers.getClients().forEach((peerId, peer) -> {
             if (peer.isReachable()) {
                 notice.setPeerId(RaftSettings.createPeerId(peerId).toString());
                 var unused = peer.sendOrdered(RaftMessages.encodeRequest(peerId, notice.build()), TIMEOUT_MS);

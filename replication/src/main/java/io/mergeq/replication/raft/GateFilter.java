@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +23,11 @@ final class GateFilter {
             .build();
 
     private final RestartGate gate;
-    private final Supplier<LogPosition> localPosition;
+    private final RaftNode node;
 
-    GateFilter(RestartGate gate, Supplier<LogPosition> localPosition) {
+    GateFilter(RestartGate gate, RaftNode node) {
         this.gate = gate;
-        this.localPosition = localPosition;
+        this.node = node;
     }
 
     /** Returns the response that refuses {@code request}, or null if Raft may handle it. */
@@ -49,15 +48,28 @@ final class GateFilter {
                     .setSuccess(false)
                     .build();
         }
-        if (request instanceof RequestVoteRequest vote) {
-            LogPosition candidatePosition = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
-            if (!gate.allowsVote(vote.getTerm(), candidatePosition, localPosition.get())) {
-                return RequestVoteResponse.newBuilder()
-                        .setTerm(gate.getBoundTerm())
-                        .setGranted(false)
-                        .build();
-            }
+        if (request instanceof RequestVoteRequest vote
+                && !gate.allowsVote(vote.getTerm(), node.getPeerState().logPosition())) {
+            return createVoteRefusal();
         }
         return null;
+    }
+
+    /** Returns the response that refuses this node's own {@code request}, or null if it may be sent. */
+    @Nullable
+    Message findCandidacyRefusal(RequestVoteRequest request) {
+        return allowsCandidacy(request.getTerm()) ? null : createVoteRefusal();
+    }
+
+    boolean allowsCandidacy(long term) {
+        PeerState state = node.getPeerState();
+        return gate.allowsCandidacy(node.getMemberId(), term, state.logPosition(), node.getEffectiveMembership());
+    }
+
+    private Message createVoteRefusal() {
+        return RequestVoteResponse.newBuilder()
+                .setTerm(gate.getBoundTerm())
+                .setGranted(false)
+                .build();
     }
 }

@@ -2,11 +2,12 @@ package io.mergeq.replication.raft;
 
 import java.io.IOException;
 
-/** One step towards passing the {@link RestartGate}: polls the peers, and attempts a linearizable read. */
+/** One step towards passing the {@link RestartGate}: polls the peers, copies a log if necessary, and attempts a linearizable read. */
 final class GateTask implements PeriodicTasks.Action {
     private final RaftNode node;
     private final RestartGate gate;
-    private final PeerPoller poller;
+    private final RoundCollector collector;
+    private final LogCopier copier;
     private final ReadBarrier readBarrier;
     private final StorageRecovery recovery;
     private final Runnable readinessListener;
@@ -15,13 +16,15 @@ final class GateTask implements PeriodicTasks.Action {
     GateTask(
             RaftNode node,
             RestartGate gate,
-            PeerPoller poller,
+            RoundCollector collector,
+            LogCopier copier,
             ReadBarrier readBarrier,
             StorageRecovery recovery,
             Runnable readinessListener) {
         this.node = node;
         this.gate = gate;
-        this.poller = poller;
+        this.collector = collector;
+        this.copier = copier;
         this.readBarrier = readBarrier;
         this.recovery = recovery;
         this.readinessListener = readinessListener;
@@ -40,7 +43,13 @@ final class GateTask implements PeriodicTasks.Action {
             readinessListener.run();
             gate.recordSuccessfulRead();
         } else {
-            poller.pollPeers();
+            PollingRound round = collector.collectRound().orElse(null);
+            if (round != null) {
+                gate.recordRound(round);
+                if (gate.needsCopy(round)) {
+                    copier.copyMostRecentLog(round);
+                }
+            }
             var unused = readBarrier.awaitCommittedEntries().thenRun(() -> readSucceeded = true);
         }
     }

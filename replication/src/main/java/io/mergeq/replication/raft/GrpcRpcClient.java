@@ -30,12 +30,13 @@ final class GrpcRpcClient implements RpcClient {
     public void invokeAsync(
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMs) {
         RaftNodeOptions dependencies = Objects.requireNonNull(options);
-        Message refusal = request instanceof RequestVoteRequest vote ? dependencies.gateFilter.findRefusal(vote) : null;
+        Message refusal =
+                request instanceof RequestVoteRequest vote ? dependencies.gateFilter.findCandidacyRefusal(vote) : null;
         if (refusal != null) {
             callback.executor().execute(() -> callback.complete(refusal, null));
             return;
         }
-        PeerStateClient peer = Objects.requireNonNull(dependencies.peers.get(endpoint.getIp()));
+        RaftPeerClient peer = dependencies.peers.getClient(endpoint.getIp());
         RaftRequest envelope = RaftMessages.encodeRequest(endpoint.getIp(), (Message) request);
         RaftRequest.Type type = envelope.getType();
         // Heartbeats have no data field. They must not wait behind entries.

@@ -15,6 +15,7 @@ record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispat
 
     /** See {@link RequestDispatcher#dispatchRequest}. */
     void dispatchRequest(RaftRequest request, Consumer<RaftResponse> responder) {
+        incarnations.mergeEntries(request.getIncarnations());
         if (!isFromLatestProcess(request)) {
             responder.accept(createRefusal(request));
             return;
@@ -28,6 +29,7 @@ record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispat
                 response -> responder.accept(
                         isFromLatestProcess(request)
                                 ? response.toBuilder()
+                                        .setIncarnations(incarnations.getEntries())
                                         .setRecipientIncarnation(incarnations.getOwnIncarnation())
                                         .build()
                                 : createRefusal(request)));
@@ -37,9 +39,10 @@ record IncarnationFilter(IncarnationTable incarnations, RequestDispatcher dispat
         return incarnations.isLatest(request.getSenderId(), request.getSenderIncarnation());
     }
 
-    private static RaftResponse createRefusal(RaftRequest request) {
+    private RaftResponse createRefusal(RaftRequest request) {
         return RaftMessages.encodeResponse(request.getRequestId(), REPLACED).toBuilder()
                 .setSenderReplaced(true)
+                .setIncarnations(incarnations.getEntries())
                 .build();
     }
 }

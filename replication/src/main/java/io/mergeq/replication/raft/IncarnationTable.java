@@ -1,49 +1,41 @@
 package io.mergeq.replication.raft;
 
+import com.google.common.collect.Maps;
 import io.mergeq.protocol.raft.Incarnations;
-import io.mergeq.protocol.storage.Envelope;
-import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The latest known process of each member. Every start claims a higher incarnation and registers it with all peers, which
- * from then on ignore that member's earlier processes. Two processes with one id therefore never both count in a quorum.
- * Thread-safe.
+ * The latest known process of each member. Every start claims a higher incarnation and registers it with all voters, which
+ * from then on ignore that member's earlier processes. Every Raft message carries the table, so a learner knows it before it
+ * votes. Two processes with one id therefore never both count in a quorum. Thread-safe.
  */
 final class IncarnationTable {
-    private static final Logger LOG = LoggerFactory.getLogger(IncarnationTable.class);
+    /** The incarnation of a removed member, which no process can exceed. */
+    private static final long REMOVED = Long.MAX_VALUE;
 
     /** An incarnation is a start count followed by random bits, which order two processes that claim the same count. */
     private static final int RANDOM_BIT_COUNT = 32;
 
     private final String nodeId;
-    private final Path file;
+    private final StoredTable<Incarnations> table;
     private final Duration activityTimeout;
     private final Map<String, Long> lastActivityNanos = new ConcurrentHashMap<>();
-    private volatile Incarnations entries = Incarnations.getDefaultInstance();
+    private final Set<String> lostIds = ConcurrentHashMap.newKeySet();
     private volatile long ownIncarnation;
     private volatile boolean refusedByPeer;
 
     IncarnationTable(String nodeId, Path directory, Duration activityTimeout) throws IOException {
         this.nodeId = nodeId;
-        this.file = directory.resolve("incarnations");
         this.activityTimeout = activityTimeout;
-        try {
-            if (Files.exists(file)) {
-                entries = Envelope.unwrapMessage(Files.readAllBytes(file), Incarnations.parser(), file.toString());
-            }
-        } catch (StoredFormatException e) {
-            LOG.warn("Fetching the incarnations from the peers: {}", e.getMessage());
-        }
+        table = new StoredTable<>(
+                directory.resolve("incarnations"), Incarnations.getDefaultInstance(), Incarnations.parser());
     }
 
     String getNodeId() {
@@ -51,7 +43,7 @@ final class IncarnationTable {
     }
 
     Incarnations getEntries() {
-        return entries;
+        return table.getContent();
     }
 
     /** Returns this process's incarnation, or 0 before it has claimed one. */
@@ -61,7 +53,7 @@ final class IncarnationTable {
 
     /** Returns whether {@code incarnation} is claimed, and no later one of {@code memberId} is known. */
     boolean isLatest(String memberId, long incarnation) {
-        return incarnation > 0 && incarnation >= entries.getEntriesOrDefault(memberId, 0);
+        return incarnation > 0 && incarnation >= getEntries().getEntriesOrDefault(memberId, 0);
     }
 
     boolean isOwnIncarnationLatest() {
@@ -73,23 +65,43 @@ final class IncarnationTable {
         refusedByPeer = true;
     }
 
-    synchronized void claimIncarnation() throws IOException {
-        long startCount = (entries.getEntriesOrDefault(nodeId, 0) >> RANDOM_BIT_COUNT) + 1;
+    synchronized void claimIncarnation() {
+        long startCount = (getEntries().getEntriesOrDefault(nodeId, 0) >> RANDOM_BIT_COUNT) + 1;
         long incarnation = (startCount << RANDOM_BIT_COUNT) | new SecureRandom().nextLong(1L << RANDOM_BIT_COUNT);
         mergeEntries(Incarnations.newBuilder().putEntries(nodeId, incarnation).build());
         ownIncarnation = incarnation;
     }
 
     /** Keeps the higher incarnation of each member, on disk. */
-    synchronized void mergeEntries(Incarnations others) throws IOException {
-        Map<String, Long> merged = new TreeMap<>(entries.getEntriesMap());
-        others.getEntriesMap().forEach((memberId, incarnation) -> merged.merge(memberId, incarnation, Math::max));
-        if (!merged.equals(entries.getEntriesMap())) {
-            Incarnations updated =
-                    Incarnations.newBuilder().putAllEntries(merged).build();
-            RaftFiles.replaceFile(file, Envelope.wrapMessage(updated));
-            entries = updated;
+    void mergeEntries(Incarnations others) {
+        if (others.getEntriesMap().equals(getEntries().getEntriesMap())) {
+            return;
         }
+        synchronized (this) {
+            Map<String, Long> merged = new TreeMap<>(getEntries().getEntriesMap());
+            others.getEntriesMap().forEach((memberId, incarnation) -> merged.merge(memberId, incarnation, Math::max));
+            table.replaceContent(Incarnations.newBuilder().putAllEntries(merged).build());
+        }
+    }
+
+    /** Fences every past and future process of {@code memberId}. */
+    void recordRemoval(String memberId) {
+        mergeEntries(Incarnations.newBuilder().putEntries(memberId, REMOVED).build());
+    }
+
+    Set<String> getRemovedIds() {
+        return Maps.filterValues(getEntries().getEntriesMap(), incarnation -> incarnation == REMOVED)
+                .keySet();
+    }
+
+    /** Removes {@code memberId} on an operator's declaration. See {@link ClusterRecovery}. */
+    void recordLoss(String memberId) {
+        recordRemoval(memberId);
+        lostIds.add(memberId);
+    }
+
+    Set<String> getLostIds() {
+        return Set.copyOf(lostIds);
     }
 
     /** Records that {@code memberId} has answered at its configured address, or has acted as the leader. */

@@ -3,7 +3,6 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Utils;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,14 +19,13 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
 
     private final RaftNode node;
     private final PeerPoller poller;
-    private final Map<String, PeerStateClient> peers;
+    private final RaftPeers peers;
     private final ElectionTimeout electionTimeout;
 
     /** A transfer needs a successor for one election timeout after this time, so that a short replay causes no election. */
     private long waitStartedAtMs = Utils.monotonicMs();
 
-    LeadershipTransfer(
-            RaftNode node, PeerPoller poller, Map<String, PeerStateClient> peers, ElectionTimeout electionTimeout) {
+    LeadershipTransfer(RaftNode node, PeerPoller poller, RaftPeers peers, ElectionTimeout electionTimeout) {
         this.node = node;
         this.poller = poller;
         this.peers = peers;
@@ -42,7 +40,7 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
             waitStartedAtMs = Utils.monotonicMs();
         } else if (Utils.monotonicMs() - waitStartedAtMs >= electionTimeout.getTimeoutMs()
                 && node.isReplayingLeader()) {
-            requestElection(successorId.get(), term);
+            requestElection(successorId.get(), term, "is still replaying its log");
             waitStartedAtMs = Utils.monotonicMs();
         }
     }
@@ -50,7 +48,7 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
     /** Returns a ready peer that has applied this node's whole log. */
     private Optional<String> findSuccessorId() throws InterruptedException {
         PeerState leader = node.getPeerState();
-        return poller.readPeerStates().entrySet().stream()
+        return poller.pollPeers().responses().entrySet().stream()
                 .filter(peer -> peer.getValue().getReady()
                         && peer.getValue().getTerm() == leader.term()
                         && peer.getValue().getAppliedIndex()
@@ -59,15 +57,15 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
                 .findFirst();
     }
 
-    private void requestElection(String peerId, long term) {
-        LOG.info("Transferring the leadership to {}, because this node is still replaying its log", peerId);
+    void requestElection(String peerId, long term, String reason) {
+        LOG.info("Transferring the leadership to {}, because this node {}", peerId, reason);
         TimeoutNowRequest request = TimeoutNowRequest.newBuilder()
                 .setGroupId(node.getGroupId())
                 .setServerId(node.getServerId().toString())
                 .setPeerId(RaftSettings.createPeerId(peerId).toString())
                 .setTerm(term)
                 .build();
-        var unused = Objects.requireNonNull(peers.get(peerId))
+        var unused = peers.getClient(peerId)
                 .sendUnordered(RaftMessages.encodeRequest(peerId, request), electionTimeout.getTimeoutMs());
     }
 }

@@ -22,7 +22,7 @@ final class OrderedCallStream {
     private long nextRequestId;
 
     OrderedCallStream(RaftTransportStub stub) {
-        requests = stub.callInOrder(new ResponseObserver(this::completeCall, this::failCalls));
+        requests = stub.callInOrder(new ResponseObserver<>(this::completeCall, this::failCalls));
     }
 
     boolean hasFailed() {

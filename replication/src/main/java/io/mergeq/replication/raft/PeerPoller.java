@@ -6,138 +6,96 @@ import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.replication.NodeTransport;
-import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeoutException;
 
-/**
- * Asks every peer for its state on behalf of the {@link RestartGate}, and logs what the gate waits for.
- *
- * <p>A round is not atomic: a vote could reach a peer that has answered, while its candidate loses its disk before it
- * answers. A round therefore counts only if it is <em>stable</em>: every answer comes from a process whose incarnation was
- * known when the round began, and none names a later one. All those processes were running at that one moment.
- */
+/** Asks every peer for its state, and exchanges incarnations and addresses with it. Thread-safe. */
 final class PeerPoller {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
     private static final int POLL_TIMEOUT_MS = 1000;
 
+    /** How long a poll waits for a peer that is no voter and did not answer its previous call. */
+    private static final int FAILED_LEARNER_TIMEOUT_MS = 50;
+
+    /** The answers and the failures by peer id, and the incarnations that were known when the poll began. */
+    record Result(
+            Incarnations sentIncarnations, Map<String, PeerStateResponse> responses, Map<String, String> failures) {}
+
+    private final RaftNode node;
     private final NodeTransport transport;
-    private final RestartGate gate;
     private final IncarnationTable incarnations;
-    private final StorageRecovery recovery;
-    private String loggedReason = "";
+    private final AddressTable addresses;
+    private final Map<String, Boolean> previousCallFailed = new ConcurrentHashMap<>();
 
-    PeerPoller(NodeTransport transport, RestartGate gate, IncarnationTable incarnations, StorageRecovery recovery) {
+    PeerPoller(RaftNode node, NodeTransport transport, IncarnationTable incarnations, AddressTable addresses) {
+        this.node = node;
         this.transport = transport;
-        this.gate = gate;
         this.incarnations = incarnations;
-        this.recovery = recovery;
+        this.addresses = addresses;
     }
 
-    /** Runs one round, which waits at most {@link #POLL_TIMEOUT_MS} for answers. */
-    void pollPeers() throws InterruptedException, IOException {
-        Incarnations sentIncarnations = incarnations.getEntries();
-        Map<String, PeerStateResponse> responses = requestStates(sentIncarnations);
-        for (PeerStateResponse response : responses.values()) {
-            incarnations.mergeEntries(response.getIncarnations());
-        }
-        if (responses.size() == transport.getPeerIds().size()) {
-            if (!gate.hasBound() && !incarnations.isOwnIncarnationLatest()) {
-                claimNodeId(responses);
-                return;
-            }
-            responses.keySet().removeAll(findUnusablePeers(responses, sentIncarnations));
-        }
-        gate.recordRound(Maps.transformValues(
-                responses,
-                response -> new PeerState(response.getTerm(), getLogPosition(response), response.getReady())));
+    /** Waits at most {@link #POLL_TIMEOUT_MS} for answers. */
+    Result pollPeers() throws InterruptedException {
+        return declareLost(Set.of());
     }
 
-    /** Returns the answers by peer id, without any effect on the gate or on incarnations. The gate must have a bound. */
-    Map<String, PeerStateResponse> readPeerStates() throws InterruptedException {
-        return requestStates(Incarnations.getDefaultInstance());
-    }
-
-    /** Waits while the id is in use, so that a replaced machine that starts again does not displace its replacement. */
-    private void claimNodeId(Map<String, PeerStateResponse> responses) throws IOException {
-        Set<String> witnessIds = Maps.filterValues(responses, PeerStateResponse::getSenderIdInUse)
-                .keySet();
-        if (witnessIds.isEmpty()) {
-            incarnations.claimIncarnation();
-        } else {
-            logReason("peers " + witnessIds + " are in contact with another process that has the id "
-                    + incarnations.getNodeId());
-        }
-    }
-
-    /** Returns the peers whose answers keep a complete round from setting a bound. */
-    private Set<String> findUnusablePeers(Map<String, PeerStateResponse> responses, Incarnations sentIncarnations) {
-        Set<String> unstableIds = new TreeSet<>();
-        Set<String> idsWithoutData = new TreeSet<>();
-        responses.forEach((peerId, response) -> {
-            if (!response.getIncarnations().equals(sentIncarnations)
-                    || !incarnations.isLatest(peerId, response.getIncarnation())) {
-                unstableIds.add(peerId);
-            }
-            if (response.getRecovering() || response.getLastLogIndex() == 0) {
-                idsWithoutData.add(peerId);
-            }
-        });
-        if (!unstableIds.isEmpty()) {
-            logReason("peers " + unstableIds + " are starting, or their addresses belong to replaced processes");
-            return unstableIds;
-        }
-        boolean majorityLostData = recovery.isRecovering() && idsWithoutData.size() + 1 > (responses.size() + 1) / 2;
-        if (majorityLostData
-                && responses.values().stream().map(PeerPoller::getLogPosition).noneMatch(recovery::coversLostLog)) {
-            logReason("its storage was damaged and peers " + idsWithoutData
-                    + " have lost theirs too, so acknowledged requests may be lost;"
-                    + " restore a backup, or accept the loss by deleting " + recovery.getMarkerFile()
-                    + " and restarting");
-            return idsWithoutData;
-        }
-        return Set.of();
-    }
-
-    private Map<String, PeerStateResponse> requestStates(Incarnations knownIncarnations) throws InterruptedException {
+    /** Polls the peers, after declaring {@code lostIds} lost on this node and on each of them. */
+    Result declareLost(Set<String> lostIds) throws InterruptedException {
+        lostIds.forEach(incarnations::recordLoss);
         PeerStateRequest.Builder request = PeerStateRequest.newBuilder()
-                .setSenderId(incarnations.getNodeId())
-                .setIncarnations(knownIncarnations);
+                .setSenderId(node.getMemberId())
+                .setIncarnations(incarnations.getEntries())
+                .setAddresses(addresses.getEntries())
+                .addAllLostIds(lostIds);
         Map<String, Future<PeerStateResponse>> calls = Maps.toMap(
                 transport.getPeerIds(),
-                peerId -> RaftTransportGrpc.newFutureStub(transport.getPeerChannel(peerId))
-                        .withDeadlineAfter(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                        .getPeerState(request.setRecipientId(peerId).build()));
-        Map<String, PeerStateResponse> responses = new TreeMap<>();
-        Map<String, String> failures = new TreeMap<>();
+                peerId -> sendRequest(request.setRecipientId(peerId).build()));
+        Set<String> voterIds = node.getMembership().getAllVoterIds();
+        Result result = new Result(request.getIncarnations(), new TreeMap<>(), new TreeMap<>());
         for (Map.Entry<String, Future<PeerStateResponse>> call : calls.entrySet()) {
+            String peerId = call.getKey();
             try {
-                responses.put(call.getKey(), call.getValue().get());
+                PeerStateResponse response =
+                        previousCallFailed.getOrDefault(peerId, false) && !voterIds.contains(peerId)
+                                ? call.getValue().get(FAILED_LEARNER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                                : call.getValue().get();
+                incarnations.mergeEntries(response.getIncarnations());
+                addresses.mergeEntries(response.getAddresses());
+                result.responses().put(peerId, response);
             } catch (ExecutionException e) {
-                failures.put(call.getKey(), PeerStateClient.describeFailure(e));
+                result.failures().put(peerId, RaftPeerClient.describeFailure(e));
+            } catch (TimeoutException e) {
+                result.failures().put(peerId, "timeout");
             }
         }
-        if (!failures.isEmpty()) {
-            logReason("no answer from " + failures);
-        }
-        return responses;
+        return result;
     }
 
-    private void logReason(String reason) {
-        if (!gate.hasBound() && !reason.equals(loggedReason)) {
-            LOG.info("Waiting for every peer before voting or serving: {}", reason);
-            loggedReason = reason;
-        }
+    PollingRound createRound(Map<String, PeerStateResponse> responses) {
+        PeerState ownState = node.getPeerState();
+        Map<String, PeerState> states = Maps.transformValues(
+                responses,
+                response -> new PeerState(
+                        response.getTerm(),
+                        new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
+                        response.getReady(),
+                        response.hasMembers()
+                                ? MembershipCodec.decodeMessage(response.getMembers())
+                                : ownState.membership()));
+        return new PollingRound(node.getMemberId(), ownState, new TreeMap<>(states), incarnations.getLostIds());
     }
 
-    private static LogPosition getLogPosition(PeerStateResponse response) {
-        return new LogPosition(response.getLastLogTerm(), response.getLastLogIndex());
+    private Future<PeerStateResponse> sendRequest(PeerStateRequest request) {
+        CompletableFuture<PeerStateResponse> call = new CompletableFuture<>();
+        RaftTransportGrpc.newStub(transport.getPeerChannel(request.getRecipientId()))
+                .withDeadlineAfter(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .getPeerState(request, new ResponseObserver<>(call::complete, call::completeExceptionally));
+        return call.whenComplete((response, error) -> previousCallFailed.put(request.getRecipientId(), error != null));
     }
 }

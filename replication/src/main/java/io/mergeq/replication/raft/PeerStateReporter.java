@@ -2,18 +2,22 @@ package io.mergeq.replication.raft;
 
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
-import java.io.IOException;
 
 /** Answers the polls of a peer's {@link PeerPoller}. */
-record PeerStateReporter(RaftNode node, IncarnationTable incarnations, StorageRecovery recovery) {
-    PeerStateResponse reportState(PeerStateRequest request) throws IOException {
+record PeerStateReporter(
+        RaftNode node, IncarnationTable incarnations, AddressTable addresses, StorageRecovery recovery) {
+    PeerStateResponse reportState(PeerStateRequest request) {
         // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
         incarnations.mergeEntries(request.getIncarnations());
+        request.getLostIdsList().forEach(incarnations::recordLoss);
+        addresses.mergeEntries(request.getAddresses());
         PeerState state = node.getPeerState();
         return PeerStateResponse.newBuilder()
                 .setTerm(state.term())
                 .setLastLogTerm(state.logPosition().term())
                 .setLastLogIndex(state.logPosition().index())
+                .setMembers(MembershipCodec.encodeMessage(state.membership()))
+                .setAddresses(addresses.getEntries())
                 .setReady(state.ready())
                 .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())

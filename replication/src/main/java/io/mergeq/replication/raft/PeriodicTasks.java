@@ -14,9 +14,10 @@ final class PeriodicTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    // The restart gate, a leadership transfer and the verification of a snapshot each block one thread.
+    // The restart gate, the membership poll, a leadership transfer and the verification of a snapshot each block one
+    // thread.
     private final ScheduledExecutorService executor =
-            Executors.newScheduledThreadPool(4, new NamedThreadFactory("raft-periodic-", true));
+            Executors.newScheduledThreadPool(5, new NamedThreadFactory("raft-periodic-", true));
 
     /** A unit of periodic work. */
     interface Action {

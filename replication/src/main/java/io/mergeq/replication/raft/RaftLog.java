@@ -3,6 +3,9 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import io.mergeq.replication.ManagedLog;
+import io.mergeq.replication.Membership;
+import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
@@ -14,17 +17,21 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 
 /** The {@link ReplicatedLog} on SOFAJRaft. */
-final class RaftLog<C> implements ReplicatedLog<C> {
+final class RaftLog<C> implements ManagedLog<C> {
     private static final int MAX_PENDING_BYTES = 4 * MAX_ENTRY_BYTES;
 
     private final RaftNode node;
     private final ReadBarrier readBarrier;
+    private final LogReader reader;
+    private final MembershipService members;
     private final PeriodicTasks tasks;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
-    RaftLog(RaftNode node, ReadBarrier readBarrier, PeriodicTasks tasks) {
+    RaftLog(RaftNode node, ReadBarrier readBarrier, LogReader reader, MembershipService members, PeriodicTasks tasks) {
         this.node = node;
         this.readBarrier = readBarrier;
+        this.reader = reader;
+        this.members = members;
         this.tasks = tasks;
     }
 
@@ -72,6 +79,21 @@ final class RaftLog<C> implements ReplicatedLog<C> {
     @Override
     public Optional<String> findLeaderId() {
         return node.findLeaderId();
+    }
+
+    @Override
+    public MembershipService getMembershipService() {
+        return members;
+    }
+
+    @Override
+    public Membership getMembership() {
+        return node.getMembership();
+    }
+
+    @Override
+    public boolean mayHaveLostEntries() {
+        return reader.endsAtPossibleLoss();
     }
 
     @Override

@@ -4,19 +4,20 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.util.Utils;
 import io.mergeq.replication.LogStateMachine;
+import io.mergeq.replication.ManagedLog;
+import io.mergeq.replication.Membership;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.RaftLogOptions;
-import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.RocksDbLibrary;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 
 /** Assembles a {@link RaftLog} from its storage, restart gate, services and periodic tasks. */
 public final class RaftLogFactory {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(250);
 
     private RaftLogFactory() {}
 
@@ -26,7 +27,7 @@ public final class RaftLogFactory {
      *
      * @throws IOException if the storage is damaged, in use or belongs to another cluster
      */
-    public static <C> ReplicatedLog<C> startLog(
+    public static <C> ManagedLog<C> startLog(
             RaftLogOptions options, NodeTransport transport, LogStateMachine<C> stateMachine) throws IOException {
         TransportOptions cluster = transport.getOptions();
         RocksDbLibrary.loadLibrary(options.directory());
@@ -34,12 +35,14 @@ public final class RaftLogFactory {
         StorageIdentity.claimDirectory(options.directory(), cluster);
 
         RestartGate gate = new RestartGate(transport.getPeerIds());
-        RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate);
-        GateFilter gateFilter = new GateFilter(gate, () -> node.getPeerState().logPosition());
+        Membership configuredMembership = Membership.ofVoters(cluster.members().keySet());
+        RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate, configuredMembership);
+        GateFilter gateFilter = new GateFilter(gate, node);
         IncarnationTable incarnations =
                 new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
         StorageRecovery recovery = new StorageRecovery(options.directory());
-        Map<String, PeerStateClient> peers = PeerStateClient.createClients(transport, incarnations);
+        AddressTable addresses = new AddressTable(transport, incarnations, options.directory());
+        RaftPeers peers = new RaftPeers(transport, incarnations);
         CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
         RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);
@@ -47,15 +50,31 @@ public final class RaftLogFactory {
         ElectionTimeout electionTimeout = new ElectionTimeout(options.electionTimeout(), Utils::monotonicMs);
         NodeOptions nodeOptions = new RaftNodeOptions(peers, gateFilter, electionTimeout);
         nodeOptions.setFsm(adapter);
-        RaftSettings.configureNode(nodeOptions, options, cluster.members().keySet());
+        RaftSettings.configureNode(
+                nodeOptions,
+                options,
+                configuredMembership,
+                term -> transport.getPeerIds().isEmpty() || gateFilter.allowsCandidacy(term));
         recovery.prepareStorage(groupId, nodeOptions);
         SnapshotScrubber scrubber =
                 new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
         SnapshotScheduler scheduler = new SnapshotScheduler(node, gate, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
+        PeerPoller poller = new PeerPoller(node, transport, incarnations, addresses);
+        LogReader reader = new LogReader(node, scheduler);
+        LogCopier copier = new LogCopier(node, transport);
+        LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
+        MembershipManager members = new MembershipManager(
+                node, incarnations, transfer, stateMachine::allowsMembershipChanges, options.demotionTimeout());
+        ClusterRecovery clusterRecovery = new ClusterRecovery(node, poller, incarnations, copier, reader);
         PeriodicTasks tasks = new PeriodicTasks();
-        RaftLog<C> log = new RaftLog<>(node, readBarrier, tasks);
+        RaftLog<C> log = new RaftLog<>(
+                node,
+                readBarrier,
+                reader,
+                new RaftMembershipService(node, transport, addresses, members, clusterRecovery),
+                tasks);
         try {
             loadStorage(node, options, nodeOptions, adapter);
             gate.recordStoredTerm(node.getStatus().term());
@@ -64,22 +83,39 @@ public final class RaftLogFactory {
             transport.addPeerService(new RaftService(
                     cluster.nodeId(),
                     new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
-                    new PeerStateReporter(node, incarnations, recovery)));
+                    new PeerStateReporter(node, incarnations, addresses, recovery),
+                    reader,
+                    members));
         } catch (IOException | RuntimeException e) {
             recovery.recordFailure();
             log.close();
             throw e;
         }
         tasks.scheduleTask("election tick", electionTimeout.getTickInterval(), electionTimeout::recordTick);
-        PeerPoller poller = new PeerPoller(transport, gate, incarnations, recovery);
         tasks.scheduleTask(
                 "restart gate",
                 CHECK_INTERVAL,
-                new GateTask(node, gate, poller, readBarrier, recovery, adapter::reportReadiness));
-        tasks.scheduleTask(
-                "leadership transfer", CHECK_INTERVAL, new LeadershipTransfer(node, poller, peers, electionTimeout));
+                new GateTask(
+                        node,
+                        gate,
+                        new RoundCollector(poller, gate, incarnations, recovery),
+                        copier,
+                        readBarrier,
+                        recovery,
+                        adapter::reportReadiness));
+        tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
+        tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {
+            if (gate.hasBound()) {
+                PollingRound round = poller.createRound(poller.pollPeers().responses());
+                members.observeRound(round);
+                clusterRecovery.observeRound(round);
+            }
+        });
+        tasks.scheduleTask("idle snapshots", MEMBERSHIP_POLL_INTERVAL, reader::closeIdleSnapshots);
         tasks.scheduleTask("replacement", CHECK_INTERVAL, () -> {
-            if (gate.hasBound() && !peers.isEmpty() && !incarnations.isOwnIncarnationLatest()) {
+            if (incarnations.getRemovedIds().contains(cluster.nodeId())) {
+                adapter.reportFatalError(new IOException(cluster.nodeId() + " has been removed from the cluster"));
+            } else if (gate.hasBound() && !incarnations.isOwnIncarnationLatest()) {
                 adapter.reportFatalError(new IOException(
                         "this process has been replaced by a later one with the id " + cluster.nodeId()));
             }

@@ -2,42 +2,47 @@ package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.protobuf.Message;
+import io.mergeq.replication.Membership;
+import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
 import io.mergeq.replication.ReplicationStatus;
 import io.mergeq.replication.ReplicationStatus.Role;
-import java.lang.reflect.Field;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 
-/** SOFAJRaft's node, with consistent views of its state. This is the only class that uses its non-public members. */
+/** SOFAJRaft's node, with consistent views of its state. */
 final class RaftNode extends NodeImpl {
-    private static final Field CURRENT_TERM = findField("currTerm");
-    private static final Field LOG_MANAGER = findField("logManager");
-    private static final Field LAST_LEADER_CONTACT_MS = findField("lastLeaderTimestamp");
 
     private final String memberId;
     private final RestartGate gate;
+    private final Membership configuredMembership;
     private boolean wasCandidate;
 
-    RaftNode(String groupId, String memberId, RestartGate gate) {
+    RaftNode(String groupId, String memberId, RestartGate gate, Membership configuredMembership) {
         super(groupId, RaftSettings.createPeerId(memberId));
         this.memberId = memberId;
         this.gate = gate;
+        this.configuredMembership = configuredMembership;
         // init requires that a server has registered the endpoint.
         NodeManager.getInstance().addAddress(getServerId().getEndpoint());
     }
@@ -51,6 +56,10 @@ final class RaftNode extends NodeImpl {
                         .setGranted(false)
                         .build()
                 : super.handlePreVoteRequest(request);
+    }
+
+    String getMemberId() {
+        return memberId;
     }
 
     boolean isLeaderInTerm(long term) {
@@ -88,8 +97,102 @@ final class RaftNode extends NodeImpl {
                 throw new ReplicationException(
                         Reason.UNAVAILABLE, "node " + memberId + " cannot read log entry " + position.index());
             }
-            return new PeerState(getTerm(), position, isReady());
+            return new PeerState(getTerm(), position, isReady(), getMembership());
         });
+    }
+
+    /** See {@link ReplicatedLog#getMembership}. */
+    Membership getMembership() {
+        ConfigurationEntry entry = readLog(log -> log.getConfiguration(Long.MAX_VALUE));
+        return entry.isEmpty() ? configuredMembership : MembershipCodec.decodeConfiguration(entry);
+    }
+
+    /** Differs from {@link #getMembership} only from {@link #overrideMembership} until the next election. */
+    Membership getEffectiveMembership() {
+        return MembershipCodec.decodeConfiguration(readLocked(this::getConfigurationEntry));
+    }
+
+    /** Commits {@code next} through a joint consensus, if this node leads and its membership is still {@code expected}. */
+    CompletableFuture<Status> changeMembership(Membership expected, Membership next) {
+        CompletableFuture<Status> result = new CompletableFuture<>();
+        return writeLocked(() -> {
+            if (getMembership().equals(expected)) {
+                changePeers(MembershipCodec.encodeConfiguration(next), result::complete);
+            } else {
+                result.complete(new Status(RaftError.EBUSY, "another change came first"));
+            }
+            return result;
+        });
+    }
+
+    /**
+     * Replaces the membership {@code expected} in memory, without a commit, and returns whether it did. SOFAJRaft's
+     * {@code resetPeers} would also change the membership that the log reports.
+     */
+    boolean overrideMembership(Membership expected, Membership replacement) {
+        return writeLocked(() -> {
+            if (!isLeaderlessFollower(getTerm()) || !getEffectiveMembership().equals(expected)) {
+                return false;
+            }
+            ConfigurationEntry entry = new ConfigurationEntry();
+            entry.setId(getConfigurationEntry().getId());
+            entry.setConf(MembershipCodec.encodeConfiguration(replacement));
+            NodeField.CONFIGURATION.writeValue(this, entry);
+            return true;
+        });
+    }
+
+    boolean isLeaderlessFollower(long term) {
+        return readLocked(() -> getNodeState() == State.STATE_FOLLOWER && getLeaderId() == null && getTerm() == term);
+    }
+
+    /** Raises the term to at least {@code minTerm}, and returns it. */
+    long raiseTerm(long minTerm) {
+        return writeLocked(() -> {
+            if (minTerm > getTerm()) {
+                stepDown(minTerm, "a peer has a higher term");
+            }
+            return getTerm();
+        });
+    }
+
+    /** Returns the highest index that this process knows to be committed. The state machine may not have reached it. */
+    long getKnownCommittedIndex() {
+        return Math.max(
+                getLastCommittedIndex(), ((BallotBox) NodeField.BALLOT_BOX.readValue(this)).getLastCommittedIndex());
+    }
+
+    /** Appends a peer's {@code entries} if they follow {@code previous} in this log too, and returns whether it did. */
+    boolean appendCopiedEntries(long term, LogPosition previous, List<LogEntry> entries)
+            throws InterruptedException, ExecutionException {
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        boolean appended = writeLocked(() -> {
+            LogManager log = getLogManager();
+            if (!isLeaderlessFollower(term)
+                    || entries.isEmpty()
+                    || previous.index() < getKnownCommittedIndex()
+                    || log.getTerm(previous.index()) != previous.term()) {
+                return false;
+            }
+            log.appendEntries(entries, new LogManager.StableClosure() {
+                @Override
+                public void run(Status status) {
+                    synced.complete(status.isOk());
+                }
+            });
+            updateConfigurationAfterInstallingSnapshot();
+            return true;
+        });
+        return appended && synced.get();
+    }
+
+    /** Runs {@code reader} while no entry is appended or replaced. */
+    <T> T readLog(Function<LogManager, T> reader) {
+        return readLocked(() -> reader.apply(getLogManager()));
+    }
+
+    SnapshotExecutor getSnapshotExecutor() {
+        return (SnapshotExecutor) NodeField.SNAPSHOT_EXECUTOR.readValue(this);
     }
 
     /** Blocks until the entries that are in the log now are on disk. */
@@ -125,37 +228,39 @@ final class RaftNode extends NodeImpl {
      * Makes a node that was a candidate at this call and the previous one a follower, so that it needs a pre-vote to raise
      * its term again. Replaces {@code stepDownWhenVoteTimedout}, which leaks the node's lock if stepping down throws.
      */
-    void abandonStalledElection() throws ReflectiveOperationException {
+    void abandonStalledElection() {
         boolean stalled = wasCandidate && getNodeState() == State.STATE_CANDIDATE;
         wasCandidate = !stalled && getNodeState() == State.STATE_CANDIDATE;
         if (!stalled) {
             return;
         }
-        writeLock.lock();
-        try {
+        writeLocked(() -> {
             if (getNodeState() == State.STATE_CANDIDATE) {
-                MethodUtils.invokeMethod(
-                        this, true, "increaseTermTo", getTerm(), new Status(RaftError.ETIMEDOUT, "vote timeout"));
+                stepDown(getTerm(), "vote timeout");
             }
-        } finally {
-            writeLock.unlock();
-        }
+            return getTerm();
+        });
+    }
+
+    private ConfigurationEntry getConfigurationEntry() {
+        return (ConfigurationEntry) NodeField.CONFIGURATION.readValue(this);
     }
 
     private boolean isReady() {
-        long sinceContactMs = Utils.monotonicMs() - (long) readField(LAST_LEADER_CONTACT_MS);
+        long sinceContactMs = Utils.monotonicMs() - (long) NodeField.LAST_LEADER_CONTACT_MS.readValue(this);
         return gate.hasPassed()
+                && getEffectiveMembership().isFullVoter(memberId)
                 && (isLeader(false)
                         || (getLeaderId() != null
                                 && sinceContactMs < ((RaftNodeOptions) getOptions()).getConfiguredElectionTimeoutMs()));
     }
 
     private long getTerm() {
-        return (long) readField(CURRENT_TERM);
+        return (long) NodeField.CURRENT_TERM.readValue(this);
     }
 
     private LogManager getLogManager() {
-        return (LogManager) readField(LOG_MANAGER);
+        return (LogManager) NodeField.LOG_MANAGER.readValue(this);
     }
 
     private <T> T readLocked(Supplier<T> reader) {
@@ -167,15 +272,21 @@ final class RaftNode extends NodeImpl {
         }
     }
 
-    private Object readField(Field field) {
+    private <T> T writeLocked(Supplier<T> writer) {
+        writeLock.lock();
         try {
-            return field.get(this);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("cannot read " + field, e);
+            return writer.get();
+        } finally {
+            writeLock.unlock();
         }
     }
 
-    private static Field findField(String name) {
-        return Objects.requireNonNull(FieldUtils.getDeclaredField(NodeImpl.class, name, true), name);
+    /** Makes this node a follower in {@code term}, which is at least the current one. The caller holds the write lock. */
+    private void stepDown(long term, String reason) {
+        try {
+            MethodUtils.invokeMethod(this, true, "increaseTermTo", term, new Status(RaftError.ETIMEDOUT, reason));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot step down to term " + term, e);
+        }
     }
 }

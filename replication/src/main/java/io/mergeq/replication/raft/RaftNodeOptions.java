@@ -2,18 +2,17 @@ package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.google.common.math.IntMath;
-import java.util.Map;
 
 /**
  * SOFAJRaft's options, which it reads again at each check of a timeout. They also carry the dependencies of
  * {@link GrpcRpcClient}, which SOFAJRaft constructs through a global factory.
  */
 final class RaftNodeOptions extends NodeOptions {
-    final Map<String, PeerStateClient> peers;
+    final RaftPeers peers;
     final GateFilter gateFilter;
     private final ElectionTimeout electionTimeout;
 
-    RaftNodeOptions(Map<String, PeerStateClient> peers, GateFilter gateFilter, ElectionTimeout electionTimeout) {
+    RaftNodeOptions(RaftPeers peers, GateFilter gateFilter, ElectionTimeout electionTimeout) {
         this.peers = peers;
         this.gateFilter = gateFilter;
         this.electionTimeout = electionTimeout;

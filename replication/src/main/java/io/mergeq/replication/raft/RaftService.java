@@ -1,26 +1,42 @@
 package io.mergeq.replication.raft;
 
+import com.google.common.base.Strings;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.mergeq.protocol.raft.ChangeMembersRequest;
+import io.mergeq.protocol.raft.Members;
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
+import io.mergeq.protocol.raft.ReadLogRequest;
+import io.mergeq.protocol.raft.ReadLogResponse;
+import io.mergeq.replication.MembershipException;
 import io.mergeq.replication.ReplicationException;
-import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 
 /** The server side of the Raft transport. */
 final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
     private final String nodeId;
     private final IncarnationFilter dispatcher;
     private final PeerStateReporter stateReporter;
+    private final LogReader logReader;
+    private final MembershipManager members;
 
-    RaftService(String nodeId, IncarnationFilter dispatcher, PeerStateReporter stateReporter) {
+    RaftService(
+            String nodeId,
+            IncarnationFilter dispatcher,
+            PeerStateReporter stateReporter,
+            LogReader logReader,
+            MembershipManager members) {
         this.nodeId = nodeId;
         this.dispatcher = dispatcher;
         this.stateReporter = stateReporter;
+        this.logReader = logReader;
+        this.members = members;
     }
 
     @Override
@@ -42,14 +58,35 @@ final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
 
     @Override
     public void getPeerState(PeerStateRequest request, StreamObserver<PeerStateResponse> responses) {
+        answerCall(request.getRecipientId(), responses, () -> stateReporter.reportState(request));
+    }
+
+    @Override
+    public void readLog(ReadLogRequest request, StreamObserver<ReadLogResponse> responses) {
+        answerCall(request.getRecipientId(), responses, () -> logReader.readLog(request.getPreviousIndex()));
+    }
+
+    @Override
+    public void changeMembers(ChangeMembersRequest request, StreamObserver<Members> responses) {
+        answerCall(
+                request.getRecipientId(),
+                responses,
+                () -> MembershipCodec.encodeMessage(members.changeMembers(
+                        Strings.emptyToNull(request.getAddedId()), Strings.emptyToNull(request.getRemovedId()))));
+    }
+
+    private <R> void answerCall(String recipientId, StreamObserver<R> responses, Supplier<R> handler) {
         ignoreCancellation(responses);
-        if (!checkRecipient(request.getRecipientId(), responses)) {
+        if (!checkRecipient(recipientId, responses)) {
             return;
         }
         try {
-            responses.onNext(stateReporter.reportState(request));
+            responses.onNext(handler.get());
             responses.onCompleted();
-        } catch (IOException | ReplicationException e) {
+        } catch (MembershipException e) {
+            responses.onError(
+                    Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asException());
+        } catch (UncheckedIOException | ReplicationException e) {
             responses.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         }
     }

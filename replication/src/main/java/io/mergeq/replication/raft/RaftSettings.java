@@ -1,21 +1,23 @@
 package io.mergeq.replication.raft;
 
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import io.mergeq.replication.Membership;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.rocksdb.WALRecoveryMode;
 
 /** Every SOFAJRaft and RocksDB setting that differs from the default. */
@@ -84,10 +86,10 @@ final class RaftSettings {
         return groupId;
     }
 
-    static void configureNode(NodeOptions node, RaftLogOptions options, Set<String> memberIds) {
+    static void configureNode(
+            NodeOptions node, RaftLogOptions options, Membership membership, LongPredicate allowsCandidacy) {
         int electionTimeoutMs = Math.toIntExact(options.electionTimeout().toMillis());
-        node.setInitialConf(new Configuration(
-                memberIds.stream().sorted().map(RaftSettings::createPeerId).toList()));
+        node.setInitialConf(MembershipCodec.encodeConfiguration(membership));
         node.setLogUri(options.directory().resolve(RaftFiles.LOG_DIRECTORY).toString());
         node.setRaftMetaUri(
                 options.directory().resolve(RaftFiles.VOTE_DIRECTORY).toString());
@@ -97,6 +99,11 @@ final class RaftSettings {
             @Override
             public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
                 return new RaftLogStorage(uri, raftOptions);
+            }
+
+            @Override
+            public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+                return new GatedVoteStorage(uri, raftOptions, allowsCandidacy);
             }
 
             @Override

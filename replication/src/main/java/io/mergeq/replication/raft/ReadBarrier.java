@@ -55,7 +55,7 @@ final class ReadBarrier {
             throw new ReplicationException(
                     Reason.UNAVAILABLE, "the node is waiting for peers " + gate.getAwaitedPeerIds());
         }
-        if (!gate.hasPassed() && !gate.allowsRead(node.getPeerState().logPosition())) {
+        if (!gate.hasPassed() && !gate.hasCaughtUp(node.getPeerState().logPosition())) {
             throw new ReplicationException(Reason.UNAVAILABLE, "the node's log is behind its peers' logs");
         }
     }

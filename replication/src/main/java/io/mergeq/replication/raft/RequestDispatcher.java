@@ -17,7 +17,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +28,8 @@ record RequestDispatcher(RaftNode node, GateFilter gateFilter, SnapshotScrubber 
 
     /** Calls {@code responder} at most once, possibly later and on another thread. */
     void dispatchRequest(RaftRequest envelope, Consumer<RaftResponse> responder) {
-        RpcRequestClosure reply = new Reply(envelope.getRequestId(), responder);
+        RpcRequestClosure reply =
+                new Reply(response -> responder.accept(RaftMessages.encodeResponse(envelope.getRequestId(), response)));
         try {
             Message request = RaftMessages.decodeRequest(envelope);
             Message refusal = gateFilter.findRefusal(request);
@@ -84,24 +84,5 @@ record RequestDispatcher(RaftNode node, GateFilter gateFilter, SnapshotScrubber 
                         .setErrorCode(RaftError.EINTERNAL.getNumber())
                         .build()
                 : response;
-    }
-
-    private static final class Reply extends RpcRequestClosure {
-        private final long requestId;
-        private final Consumer<RaftResponse> responder;
-        private final AtomicBoolean sent = new AtomicBoolean();
-
-        Reply(long requestId, Consumer<RaftResponse> responder) {
-            super(null);
-            this.requestId = requestId;
-            this.responder = responder;
-        }
-
-        @Override
-        public void sendResponse(Message response) {
-            if (sent.compareAndSet(false, true)) {
-                responder.accept(RaftMessages.encodeResponse(requestId, response));
-            }
-        }
     }
 }

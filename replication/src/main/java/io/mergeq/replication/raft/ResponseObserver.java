@@ -1,15 +1,13 @@
 package io.mergeq.replication.raft;
 
 import io.grpc.stub.StreamObserver;
-import io.mergeq.protocol.raft.RaftResponse;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Passes each response of a gRPC call to {@code onResponse}, and the end of the call, normal or not, to {@code onEnd}. */
-record ResponseObserver(Consumer<RaftResponse> onResponse, Consumer<Throwable> onEnd)
-        implements StreamObserver<RaftResponse> {
+record ResponseObserver<R>(Consumer<R> onResponse, Consumer<Throwable> onEnd) implements StreamObserver<R> {
     @Override
-    public void onNext(RaftResponse response) {
+    public void onNext(R response) {
         onResponse.accept(response);
     }
 

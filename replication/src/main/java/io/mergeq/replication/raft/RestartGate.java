@@ -1,8 +1,7 @@
 package io.mergeq.replication.raft;
 
-import java.util.Comparator;
+import io.mergeq.replication.Membership;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,28 +9,25 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe; has no clock and does no I/O.
  *
  * <p>A forgotten vote is known to its candidate, and a forgotten entry to its leader, so the maximum term and log position
- * over <em>all</em> peers bound both. The node then acts as if it had voted in that term and held that log. The states are:
+ * over all voters bound both. The node acts as if it had voted in that term, and votes only once its log has reached that
+ * position. The states are:
  *
  * <ol>
- *   <li>No bound: no polling round has had a usable answer from every peer. Everything is refused.
- *   <li>Bounded: the node follows leaders and votes, subject to the bound.
+ *   <li>No bound: no {@link PollingRound} has been complete. Everything is refused.
+ *   <li>Bounded: the node follows leaders, or copies a log if there is none, and votes subject to the bound.
  *   <li>Passed: its log has reached the bound and a linearizable read has succeeded. Only the term bound remains.
  * </ol>
  */
 final class RestartGate {
     private record Bound(long term, LogPosition logPosition) {}
 
-    private final List<String> peerIds;
     private List<String> awaitedPeerIds;
     private @Nullable Bound bound;
-    private boolean readyPeersFormMajority;
     private boolean passed;
     private long storedTerm;
 
     RestartGate(List<String> peerIds) {
-        this.peerIds = List.copyOf(peerIds);
-        awaitedPeerIds = this.peerIds;
-        bound = peerIds.isEmpty() ? new Bound(0, LogPosition.EMPTY) : null;
+        awaitedPeerIds = List.copyOf(peerIds);
     }
 
     /**
@@ -42,26 +38,17 @@ final class RestartGate {
         storedTerm = term;
     }
 
-    /** Records one polling round; {@code states} holds the answers by peer id. */
-    synchronized void recordRound(Map<String, PeerState> states) {
-        int memberCount = peerIds.size() + 1;
-        readyPeersFormMajority =
-                states.values().stream().filter(PeerState::ready).count() > memberCount / 2;
+    synchronized void recordRound(PollingRound round) {
+        List<String> missingIds = round.getMissingIds();
         if (bound == null) {
-            awaitedPeerIds = peerIds.stream()
-                    .filter(peerId -> !states.containsKey(peerId))
-                    .toList();
+            awaitedPeerIds = missingIds;
         }
-        if (!states.keySet().containsAll(peerIds)) {
+        if (!missingIds.isEmpty()) {
             return;
         }
-        LogPosition maxPosition = states.values().stream()
-                .map(PeerState::logPosition)
-                .max(Comparator.naturalOrder())
-                .orElse(LogPosition.EMPTY);
+        LogPosition maxPosition = round.getMaxPeerPosition();
         if (bound == null) {
-            bound = new Bound(
-                    states.values().stream().mapToLong(PeerState::term).reduce(storedTerm, Math::max), maxPosition);
+            bound = new Bound(Math.max(storedTerm, round.getMaxPeerTerm()), maxPosition);
         } else if (!maxPosition.isAtLeast(bound.logPosition())) {
             // Every complete round gives a valid bound, so keep the lowest. A rising bound could stay ahead of the
             // local log under load, and a fixed one could name an uncommitted entry that no node holds any more.
@@ -69,7 +56,7 @@ final class RestartGate {
         }
     }
 
-    /** Records a linearizable read that started while {@link #allowsRead} was true, once its entries are synced. */
+    /** Records a linearizable read that started while {@link #hasCaughtUp} was true, once its entries are synced. */
     synchronized void recordSuccessfulRead() {
         passed = true;
     }
@@ -79,19 +66,25 @@ final class RestartGate {
         return bound != null && term >= bound.term();
     }
 
-    /** Returns whether the node may vote in {@code term} for a candidate, which may be the node itself. */
-    synchronized boolean allowsVote(long term, LogPosition candidatePosition, LogPosition localPosition) {
-        if (bound == null || term <= bound.term()) {
-            return false;
-        }
-        if (passed) {
-            return true;
-        }
-        return candidatePosition.isAtLeast(bound.logPosition())
-                && (localPosition.isAtLeast(bound.logPosition()) || !readyPeersFormMajority);
+    /** Returns whether the node, whose log ends at {@code localPosition}, may vote in {@code term}. */
+    synchronized boolean allowsVote(long term, LogPosition localPosition) {
+        return term > getBoundTerm() && hasCaughtUp(localPosition);
     }
 
-    synchronized boolean allowsRead(LogPosition localPosition) {
+    /** A node that is joining or leaving the voters starts no election, because a restarted peer need not poll it. */
+    boolean allowsCandidacy(String nodeId, long term, LogPosition localPosition, Membership membership) {
+        return membership.isFullVoter(nodeId) && allowsVote(term, localPosition);
+    }
+
+    /** Returns whether the node must copy the most recent log of {@code round}, because no leader will send it. */
+    boolean needsCopy(PollingRound round) {
+        return round.getMissingIds().isEmpty()
+                && round.getReadyIds().isEmpty()
+                && !hasCaughtUp(round.ownState().logPosition());
+    }
+
+    /** Returns whether a log that ends at {@code localPosition} has every committed entry that the node may have acknowledged. */
+    synchronized boolean hasCaughtUp(LogPosition localPosition) {
         return passed || (bound != null && localPosition.isAtLeast(bound.logPosition()));
     }
 
@@ -108,7 +101,7 @@ final class RestartGate {
         return bound == null ? 0 : bound.term();
     }
 
-    /** Returns the peers that did not answer the last round; empty once there is a bound. */
+    /** Returns the voters that did not answer the last round; empty once there is a bound. */
     synchronized List<String> getAwaitedPeerIds() {
         return awaitedPeerIds;
     }

@@ -37,6 +37,10 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
         downloadDeadlineMs = Utils.monotonicMs() + DOWNLOAD_IDLE_TIMEOUT_MS;
     }
 
+    boolean isDownloadActive() {
+        return Utils.monotonicMs() < downloadDeadlineMs;
+    }
+
     @Override
     public void run() {
         long nowMs = Utils.monotonicMs();
@@ -47,8 +51,7 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
             }
         }
         boolean due = nowMs >= dueAtMs || entriesSinceSnapshot.getAsLong() >= options.snapshotEntryCount();
-        boolean postponed =
-                nowMs < downloadDeadlineMs && nowMs - dueAtMs < RaftSettings.SNAPSHOT_INSTALL_TIMEOUT.toMillis();
+        boolean postponed = isDownloadActive() && nowMs - dueAtMs < RaftSettings.SNAPSHOT_INSTALL_TIMEOUT.toMillis();
         if (due && !postponed) {
             dueAtMs = nowMs + options.snapshotInterval().toMillis();
             node.snapshot(null);

@@ -7,18 +7,20 @@ import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.TreeSet;
+import java.util.regex.Pattern;
 
-/** Binds a Raft directory to one storage format, cluster and set of members. */
+/** Binds a Raft directory to one storage format and cluster. */
 final class StorageIdentity {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Format 1 differs only in that it also lists the first members. */
+    private static final Pattern FORMAT_1 = Pattern.compile("format=1( cluster=\\S+) members=\\S+");
 
     private StorageIdentity() {}
 
     /** Writes the identity file into a new {@code directory}, or throws if the existing file differs. */
     static void claimDirectory(Path directory, TransportOptions cluster) throws IOException {
-        String expected = "format=" + FORMAT_VERSION + " cluster=" + cluster.clusterId() + " members="
-                + String.join(",", new TreeSet<>(cluster.members().keySet()));
+        String expected = "format=" + FORMAT_VERSION + " cluster=" + cluster.clusterId();
         Path file = directory.resolve("identity").toAbsolutePath();
         if (Files.notExists(file)) {
             Files.createDirectories(directory);
@@ -26,7 +28,7 @@ final class StorageIdentity {
             Utils.fsync(directory.resolve("..").toFile());
         }
         String actual = new String(Files.readAllBytes(file), UTF_8).strip();
-        if (!actual.equals(expected)) {
+        if (!FORMAT_1.matcher(actual).replaceFirst("format=2$1").equals(expected)) {
             throw new IOException(file + " has '" + actual + "', but this node is configured with '" + expected + "'");
         }
     }

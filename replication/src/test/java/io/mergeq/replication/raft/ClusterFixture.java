@@ -2,10 +2,12 @@ package io.mergeq.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.ReplicationException;
 import io.mergeq.replication.ReplicationException.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -20,7 +22,14 @@ abstract class ClusterFixture {
 
     /** Starts a cluster and returns its leader. */
     TestNode startCluster(int nodeCount, int snapshotEntryCount) throws IOException {
-        cluster = new TestCluster(directory, nodeCount, snapshotEntryCount);
+        return startCluster(
+                nodeCount,
+                snapshotEntryCount,
+                RaftLogOptions.createDefault(directory).demotionTimeout());
+    }
+
+    TestNode startCluster(int nodeCount, int snapshotEntryCount, Duration demotionTimeout) throws IOException {
+        cluster = new TestCluster(directory, nodeCount, snapshotEntryCount, demotionTimeout);
         return cluster.waitForLeader();
     }
 

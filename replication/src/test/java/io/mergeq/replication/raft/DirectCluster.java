@@ -49,6 +49,7 @@ record DirectCluster(List<TestNode> nodes) implements AutoCloseable {
                 config.nodeId(),
                 members.get(config.nodeId()),
                 members,
+                null,
                 config.credentials().peerToken().value(),
                 config.credentials()::isWorkerToken,
                 tlsFiles);

@@ -20,6 +20,7 @@ final class ListStateMachine implements LogStateMachine<String> {
     final List<Integer> valueCountsAtReadiness = Collections.synchronizedList(new ArrayList<>());
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
     volatile CommittedEntry<String> lastEntry;
+    volatile boolean hasOldMember;
     volatile long leaderTerm;
     volatile Throwable fatalError;
 
@@ -48,6 +49,11 @@ final class ListStateMachine implements LogStateMachine<String> {
                 contexts.add(entry.context());
             }
         }
+    }
+
+    @Override
+    public boolean allowsMembershipChanges() {
+        return !hasOldMember;
     }
 
     @Override

@@ -86,20 +86,17 @@ class RestartTest extends ClusterFixture {
     }
 
     @Test
-    void staleMajorityElectsNoLeaderAfterLearningTheBound() throws IOException {
+    void staleMajorityServesOnlyAfterCopyingTheCommittedEntries() throws IOException {
         commitThenRollBackFollower();
         for (String nodeId : List.of(rolledBackId, laggingId)) {
             cluster.setCallsPaused(holderId, nodeId, true);
             cluster.startNode(nodeId);
         }
-        waitUntil(() -> cluster.nodeIds.stream()
-                .allMatch(nodeId -> cluster.getNode(nodeId)
-                        .log()
-                        .getStatus()
-                        .awaitedPeerIds()
-                        .isEmpty()));
-
-        assertStaleMajorityServesNothing();
+        for (String nodeId : List.of(rolledBackId, laggingId)) {
+            assertThat(cluster.getNode(nodeId).readValues())
+                    .hasSizeGreaterThanOrEqualTo(200)
+                    .isEqualTo(cluster.getNode(holderId).state().getValues());
+        }
         cluster.setIsolated(holderId, false);
         cluster.assertConsistent();
     }

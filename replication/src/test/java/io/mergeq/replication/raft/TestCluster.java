@@ -34,9 +34,10 @@ final class TestCluster implements AutoCloseable {
     static final int NO_SNAPSHOTS = Integer.MAX_VALUE;
 
     final String clusterId = UUID.randomUUID().toString();
-    final List<String> nodeIds;
+    final List<String> nodeIds = new ArrayList<>();
     private final Path directory;
     private final int snapshotEntryCount;
+    private final Duration demotionTimeout;
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Integer> ports = new ConcurrentHashMap<>();
     private final Map<List<String>, TcpProxy> proxies = new HashMap<>();
@@ -47,17 +48,26 @@ final class TestCluster implements AutoCloseable {
     private int nextValue;
 
     /** Starts every node and waits until all are ready. */
-    TestCluster(Path directory, int nodeCount, int snapshotEntryCount) throws IOException {
+    TestCluster(Path directory, int nodeCount, int snapshotEntryCount, Duration demotionTimeout) throws IOException {
+        this.demotionTimeout = demotionTimeout;
         this.directory = directory;
         this.snapshotEntryCount = snapshotEntryCount;
-        nodeIds =
-                IntStream.range(0, nodeCount).mapToObj(index -> "node-" + index).toList();
-        for (String sourceId : nodeIds) {
-            for (String targetId : nodeIds) {
-                proxies.put(List.of(sourceId, targetId), createProxy(sourceId, targetId));
-            }
+        for (int index = 0; index < nodeCount; index++) {
+            defineNode();
         }
         startAllNodes();
+    }
+
+    /** Returns the id of a further node, which is in the configuration of the nodes that start from now on. */
+    String defineNode() throws IOException {
+        String nodeId = "node-" + nodeIds.size();
+        for (String peerId : nodeIds) {
+            proxies.put(List.of(nodeId, peerId), createProxy(nodeId, peerId));
+            proxies.put(List.of(peerId, nodeId), createProxy(peerId, nodeId));
+        }
+        proxies.put(List.of(nodeId, nodeId), createProxy(nodeId, nodeId));
+        nodeIds.add(nodeId);
+        return nodeId;
     }
 
     static void waitUntil(Callable<Boolean> condition) {
@@ -82,6 +92,11 @@ final class TestCluster implements AutoCloseable {
                 startNode(nodeId);
             }
         }
+        waitUntilReady();
+    }
+
+    /** Waits until every running node is ready. */
+    void waitUntilReady() {
         waitUntil(() ->
                 nodes.values().stream().allMatch(node -> node.log().getStatus().ready()));
     }
@@ -93,12 +108,13 @@ final class TestCluster implements AutoCloseable {
         RaftLogOptions defaults = RaftLogOptions.createDefault(getDirectory(nodeId));
         TestNode node = TestNode.start(
                 new TransportOptions(
-                        clusterId, nodeId, createAddress(0), members, PEER_TOKEN, WORKER_TOKEN::equals, null),
+                        clusterId, nodeId, createAddress(0), members, null, PEER_TOKEN, WORKER_TOKEN::equals, null),
                 new RaftLogOptions(
                         defaults.directory(),
                         defaults.electionTimeout(),
                         defaults.snapshotInterval(),
-                        snapshotEntryCount));
+                        snapshotEntryCount,
+                        demotionTimeout));
         nodes.put(nodeId, node);
         ports.put(nodeId, node.transport().getListenPort());
         return node;

@@ -4,6 +4,8 @@ import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.NodeManager;
+import io.mergeq.replication.ManagedLog;
+import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.NodeTransport;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.ReplicatedLog;
@@ -13,7 +15,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One running in-process node. */
-record TestNode(String id, NodeTransport transport, ReplicatedLog<String> log, ListStateMachine state)
+record TestNode(
+        String id,
+        NodeTransport transport,
+        ReplicatedLog<String> log,
+        MembershipService members,
+        ListStateMachine state)
         implements AutoCloseable {
     static TestNode start(TransportOptions transportOptions, RaftLogOptions logOptions) throws IOException {
         // SOFAJRaft refuses a second node with the same id in one process, which tests of replacement need.
@@ -21,9 +28,9 @@ record TestNode(String id, NodeTransport transport, ReplicatedLog<String> log, L
         NodeTransport transport = new NodeTransport(transportOptions);
         ListStateMachine state = new ListStateMachine();
         try {
-            ReplicatedLog<String> log = RaftLogFactory.startLog(logOptions, transport, state);
+            ManagedLog<String> log = RaftLogFactory.startLog(logOptions, transport, state);
             transport.start();
-            return new TestNode(transportOptions.nodeId(), transport, log, state);
+            return new TestNode(transportOptions.nodeId(), transport, log, log.getMembershipService(), state);
         } catch (IOException e) {
             transport.close();
             throw e;

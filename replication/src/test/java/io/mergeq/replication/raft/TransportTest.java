@@ -49,7 +49,7 @@ class TransportTest extends ClusterFixture {
         assertThatThrownBy(() -> new ChannelFactory("cluster", "token", null).createChannel(address))
                 .hasMessageContaining("requires TLS");
         assertThatThrownBy(() -> new TransportOptions(
-                        "cluster", "a", address, Map.of("a", address), "token", "worker"::equals, null))
+                        "cluster", "a", address, Map.of("a", address), null, "token", "worker"::equals, null))
                 .hasMessageContaining("requires TLS");
     }
 

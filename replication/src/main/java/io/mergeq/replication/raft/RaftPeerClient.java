@@ -1,14 +1,11 @@
 package io.mergeq.replication.raft;
 
-import com.google.common.collect.Maps;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
-import io.mergeq.replication.NodeTransport;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends Raft requests to one peer, and logs when the peer becomes unreachable or reachable. */
-final class PeerStateClient {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerStateClient.class);
+final class RaftPeerClient {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftPeerClient.class);
 
     private final String peerId;
     private final RaftTransportStub stub;
@@ -27,18 +24,11 @@ final class PeerStateClient {
     private final AtomicBoolean reachable = new AtomicBoolean(true);
     private @Nullable OrderedCallStream stream;
 
-    private PeerStateClient(String peerId, Channel channel, IncarnationTable incarnations) {
+    RaftPeerClient(String peerId, Channel channel, IncarnationTable incarnations) {
         this.incarnations = incarnations;
         this.peerId = peerId;
         // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
         stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
-    }
-
-    /** Returns a client for each peer, by peer id. */
-    static Map<String, PeerStateClient> createClients(NodeTransport transport, IncarnationTable incarnations) {
-        return Maps.toMap(
-                transport.getPeerIds(),
-                peerId -> new PeerStateClient(peerId, transport.getPeerChannel(peerId), incarnations));
     }
 
     boolean isReachable() {
@@ -48,7 +38,7 @@ final class PeerStateClient {
     CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
         CompletableFuture<RaftResponse> call = new CompletableFuture<>();
         stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
-                .call(addSender(request), new ResponseObserver(call::complete, call::completeExceptionally));
+                .call(addSender(request), new ResponseObserver<>(call::complete, call::completeExceptionally));
         return call.thenApply(this::checkIncarnations).whenComplete((response, error) -> logReachability(error));
     }
 
@@ -68,12 +58,14 @@ final class PeerStateClient {
 
     private RaftRequest addSender(RaftRequest request) {
         return request.toBuilder()
+                .setIncarnations(incarnations.getEntries())
                 .setSenderId(incarnations.getNodeId())
                 .setSenderIncarnation(incarnations.getOwnIncarnation())
                 .build();
     }
 
     private RaftResponse checkIncarnations(RaftResponse response) {
+        incarnations.mergeEntries(response.getIncarnations());
         if (response.getSenderReplaced()) {
             incarnations.recordRefusal();
         }

@@ -1,0 +1,6 @@
+package io.mergeq.replication;
+
+/** A {@link ReplicatedLog} whose members an operator can change. */
+public interface ManagedLog<C> extends ReplicatedLog<C> {
+    MembershipService getMembershipService();
+}

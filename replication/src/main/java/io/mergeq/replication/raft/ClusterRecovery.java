@@ -1,0 +1,85 @@
+package io.mergeq.replication.raft;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.mergeq.protocol.raft.PeerStateResponse;
+import io.mergeq.replication.Membership;
+import io.mergeq.replication.MembershipException;
+import io.mergeq.replication.MembershipService;
+import io.mergeq.replication.RecoveryPlan;
+import io.mergeq.replication.ReplicationException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Continues without members that an operator declares lost. Their ids are fenced on disk, and the restart gate stops waiting
+ * for them. If the survivors are a quorum, they elect a leader, which removes the lost members. Otherwise each survivor copies
+ * the most recent log and then treats exactly the survivors as voters.
+ *
+ * <p>A declaration is kept only in the memory of the processes that it was checked against. If it were stored or passed on, a
+ * node with an old log could later conclude that it is the only survivor.
+ */
+record ClusterRecovery(
+        RaftNode node, PeerPoller poller, IncarnationTable incarnations, LogCopier copier, LogReader reader) {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
+
+    /** See {@link MembershipService#recoverCluster}. */
+    RecoveryPlan recoverCluster(Set<String> lostIds, boolean confirmed) throws InterruptedException {
+        Map<String, PeerStateResponse> responses = poller.pollPeers().responses();
+        PollingRound round = poller.createRound(responses);
+        Membership membership = round.getMembership();
+        Set<String> survivorIds = Sets.difference(membership.getMemberIds(), lostIds);
+        Set<String> newlyLostIds = Sets.difference(lostIds, incarnations.getRemovedIds());
+        requireNone(
+                Sets.difference(newlyLostIds, membership.getMemberIds()),
+                "are not among the coordinators " + membership.getMemberIds());
+        requireNone(
+                Sets.filter(lostIds, id -> id.equals(node.getMemberId()) || responses.containsKey(id)), "are running");
+        if (round.ownState().ready() || !round.getReadyIds().isEmpty()) {
+            requireNone(newlyLostIds, "can be removed without a recovery, because the cluster has a leader");
+        }
+        requireNone(round.listUnansweredIds(survivorIds), "do not answer; start them, or declare them lost too");
+        requireNone(
+                Maps.filterValues(responses, response -> !response.hasMembers()).keySet(), "must be upgraded first");
+        if (confirmed) {
+            List<String> unansweredIds =
+                    poller.createRound(poller.declareLost(lostIds).responses()).listUnansweredIds(survivorIds);
+            if (!unansweredIds.isEmpty()) {
+                throw new ReplicationException(
+                        ReplicationException.Reason.OUTCOME_UNKNOWN, unansweredIds + " did not confirm the recovery");
+            }
+        }
+        return new RecoveryPlan(survivorIds, membership.hasAnyMajority(lostIds), reader.findLastEntry());
+    }
+
+    /** Replaces the voters if the survivors are no quorum of them. */
+    void observeRound(PollingRound round) throws InterruptedException {
+        Membership membership = round.getMembership();
+        Set<String> survivorIds = Sets.difference(membership.getMemberIds(), round.lostIds());
+        if (membership.hasQuorum(survivorIds)
+                || !round.listUnansweredIds(survivorIds).isEmpty()) {
+            return;
+        }
+        if (round.findMostRecentPeerId().isPresent()) {
+            copier.copyMostRecentLog(round);
+            return;
+        }
+        if (membership.hasAnyMajority(round.lostIds())
+                && node.getEffectiveMembership().equals(membership)) {
+            reader.recordPossibleLoss();
+        }
+        if (node.overrideMembership(membership, Membership.ofVoters(survivorIds))) {
+            LOG.warn("Continuing with the voters {}, because {} are lost", survivorIds, round.lostIds());
+        }
+    }
+
+    private static void requireNone(Collection<String> memberIds, String problem) {
+        if (!memberIds.isEmpty()) {
+            throw new MembershipException("coordinators " + memberIds + " " + problem);
+        }
+    }
+}

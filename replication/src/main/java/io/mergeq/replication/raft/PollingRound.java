@@ -1,0 +1,66 @@
+package io.mergeq.replication.raft;
+
+import com.google.common.collect.Maps;
+import io.mergeq.replication.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The states of a node and of the peers that gave a usable answer, all of which were running at one moment.
+ *
+ * <p>The most recent of their logs names the voters. If all those voters have answered, that membership is current: a later
+ * one was committed by a majority of them, which includes a node that has not lost it. Only voters lead or start elections,
+ * so a learner's answer is not needed.
+ *
+ * @param lostIds the members that an operator has declared lost, which count as having answered with an empty disk
+ */
+record PollingRound(String nodeId, PeerState ownState, Map<String, PeerState> peerStates, Set<String> lostIds) {
+    /** Returns the peer with the most recent log, if that is more recent than the node's own. */
+    Optional<String> findMostRecentPeerId() {
+        return peerStates.entrySet().stream()
+                .filter(peer ->
+                        !ownState.logPosition().isAtLeast(peer.getValue().logPosition()))
+                .max(Comparator.comparing(peer -> peer.getValue().logPosition()))
+                .map(Map.Entry::getKey);
+    }
+
+    Membership getMembership() {
+        return findMostRecentPeerId().map(peerStates::get).orElse(ownState).membership();
+    }
+
+    /** Returns the sorted ids of the peers whose answers the round needs and lacks. */
+    List<String> getMissingIds() {
+        Membership membership = getMembership();
+        // A majority that has lost nothing confirms that the node is a learner, whose earlier votes no longer count.
+        if (!membership.getAllVoterIds().contains(nodeId) && membership.hasQuorum(getReadyIds())) {
+            return List.of();
+        }
+        return listUnansweredIds(membership.getAllVoterIds());
+    }
+
+    /** Returns those of {@code memberIds} that have not answered and are not lost, sorted. */
+    List<String> listUnansweredIds(Set<String> memberIds) {
+        return memberIds.stream()
+                .filter(id -> !id.equals(nodeId) && !peerStates.containsKey(id) && !lostIds.contains(id))
+                .sorted()
+                .toList();
+    }
+
+    Set<String> getReadyIds() {
+        return Maps.filterValues(peerStates, PeerState::ready).keySet();
+    }
+
+    long getMaxPeerTerm() {
+        return peerStates.values().stream().mapToLong(PeerState::term).max().orElse(0);
+    }
+
+    LogPosition getMaxPeerPosition() {
+        return peerStates.values().stream()
+                .map(PeerState::logPosition)
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.EMPTY);
+    }
+}

@@ -1,0 +1,105 @@
+package io.mergeq.replication.raft;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.mergeq.protocol.raft.PeerStateResponse;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the peers on behalf of the {@link RestartGate}, claims this process's id, and logs what the gate waits for.
+ *
+ * <p>A round is not atomic: a vote could reach a peer that has answered, while its candidate loses its disk before it
+ * answers. An answer therefore counts only if it is <em>stable</em>: it comes from a process whose incarnation was known when
+ * the round began, and names no later one. All those processes were running at that one moment.
+ */
+final class RoundCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(RoundCollector.class);
+
+    private final PeerPoller poller;
+    private final RestartGate gate;
+    private final IncarnationTable incarnations;
+    private final StorageRecovery recovery;
+    private String loggedReason = "";
+
+    RoundCollector(PeerPoller poller, RestartGate gate, IncarnationTable incarnations, StorageRecovery recovery) {
+        this.poller = poller;
+        this.gate = gate;
+        this.incarnations = incarnations;
+        this.recovery = recovery;
+    }
+
+    /** Returns the usable answers of one poll, or empty if this process had not claimed its id or another process has started. */
+    Optional<PollingRound> collectRound() throws InterruptedException {
+        PeerPoller.Result poll = poller.pollPeers();
+        Map<String, PeerStateResponse> responses = poll.responses();
+        PollingRound round = poller.createRound(responses);
+        if (!round.getMissingIds().isEmpty()) {
+            logReason("no answer from "
+                    + Maps.toMap(
+                            round.getMissingIds(),
+                            id -> poll.failures().getOrDefault(id, "its address is not under peers")));
+            return Optional.of(round);
+        }
+        if (!incarnations.isOwnIncarnationLatest()) {
+            claimNodeId(responses);
+            return Optional.empty();
+        }
+        if (!poll.sentIncarnations().equals(incarnations.getEntries())) {
+            return Optional.empty();
+        }
+        responses
+                .entrySet()
+                .removeIf(response -> !incarnations.isLatest(
+                        response.getKey(), response.getValue().getIncarnation()));
+        round = poller.createRound(responses);
+        if (round.getMissingIds().isEmpty()) {
+            responses.keySet().removeAll(findMajorityWithoutData(round, responses));
+        } else {
+            logReason("peers " + round.getMissingIds()
+                    + " are starting, or their addresses belong to replaced processes");
+        }
+        if (!round.getMembership().getMemberIds().contains(round.nodeId())) {
+            logReason("it is not among the members " + round.getMembership().getMemberIds());
+        }
+        return Optional.of(poller.createRound(responses));
+    }
+
+    /** Returns the voters that have lost their storage, if they form a majority with this node and no log covers its own. */
+    private Set<String> findMajorityWithoutData(PollingRound round, Map<String, PeerStateResponse> responses) {
+        Set<String> peerIds = new TreeSet<>(
+                Maps.filterValues(responses, response -> response.getRecovering() || response.getLastLogIndex() == 0)
+                        .keySet());
+        if (recovery.coversLostLog(round.getMaxPeerPosition())
+                || !round.getMembership().hasAnyMajority(Sets.union(peerIds, Set.of(round.nodeId())))) {
+            return Set.of();
+        }
+        logReason("its storage was damaged and peers " + peerIds
+                + " have lost theirs too, so acknowledged requests may be lost;"
+                + " restore a backup, or accept the loss by deleting " + recovery.getMarkerFile() + " and restarting");
+        return peerIds;
+    }
+
+    /** Waits while the id is in use, so that a replaced machine that starts again does not displace its replacement. */
+    private void claimNodeId(Map<String, PeerStateResponse> responses) {
+        Set<String> witnessIds = Maps.filterValues(responses, PeerStateResponse::getSenderIdInUse)
+                .keySet();
+        if (!witnessIds.isEmpty()) {
+            logReason("peers " + witnessIds + " are in contact with another process that has the id "
+                    + incarnations.getNodeId());
+        } else if (!gate.hasBound() && !incarnations.getRemovedIds().contains(incarnations.getNodeId())) {
+            incarnations.claimIncarnation();
+        }
+    }
+
+    private void logReason(String reason) {
+        if (!reason.equals(loggedReason)) {
+            LOG.info("Waiting before voting or serving: {}", reason);
+            loggedReason = reason;
+        }
+    }
+}
