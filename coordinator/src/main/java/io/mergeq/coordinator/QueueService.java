@@ -8,6 +8,7 @@ import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicationStatus;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,4 +59,7 @@ public interface QueueService {
 
     /** Returns this node's own view of the cluster, without contacting other nodes. */
     ReplicationStatus getNodeStatus();
+
+    /** Registers the meters of this node that cannot be derived from the queue's state or events. */
+    default void registerMeters(MeterRegistry registry) {}
 }

@@ -44,7 +44,7 @@ public enum Policy {
      */
     public Planner createPlanner(QueueView queue, List<ChangeOutcome> recentOutcomes) {
         return switch (this) {
-            case ADAPTIVE -> new AdaptivePlanner(queue, recentOutcomes);
+            case ADAPTIVE -> new AdaptivePlanner(queue, recentOutcomes, PlannerParameters.DEFAULT);
             case BEST_FIRST -> new BestFirstPlanner(queue);
             case SINGLE_PATH -> new QueueOrderPlanner(queue, true);
             case NO_SPECULATION -> new QueueOrderPlanner(queue, false);

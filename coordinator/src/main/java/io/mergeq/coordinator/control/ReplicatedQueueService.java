@@ -17,6 +17,7 @@ import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,6 +95,11 @@ final class ReplicatedQueueService implements QueueService {
     @Override
     public CompletableFuture<Long> awaitReadySequence() {
         return replica.awaitReadySequence();
+    }
+
+    @Override
+    public void registerMeters(MeterRegistry registry) {
+        replica.getPlanner().getMetrics().bindTo(registry);
     }
 
     @Override

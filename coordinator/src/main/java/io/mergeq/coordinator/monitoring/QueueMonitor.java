@@ -38,6 +38,7 @@ public final class QueueMonitor implements AutoCloseable {
     private QueueMonitor(QueueService service, Clock clock) {
         this.service = service;
         this.stateMetrics = new StateMetrics(registry, service, clock);
+        service.registerMeters(registry);
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);

@@ -9,6 +9,7 @@ import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.CommandBatch;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +33,11 @@ public final class PlannerReplica {
     private final QueueCopy queue;
     private final RebuildingPlanner planner;
     private final Queue<Update> backlog = new ArrayDeque<>();
+    private final PlannerMetrics metrics = new PlannerMetrics(this::getLagMs);
     private long backlogBytes;
     private @Nullable PlanningLoop planning;
 
-    private record Update(int byteCount, Runnable action) {}
+    private record Update(int byteCount, long addedAtMs, Runnable action) {}
 
     /** Creates the replica of {@code store}, which must be empty. */
     public PlannerReplica(EventLoop plannerLoop, QueueStore store, Policy policy) {
@@ -51,7 +53,8 @@ public final class PlannerReplica {
         if (backlogBytes > MAX_BACKLOG_BYTES) {
             copyStore();
         } else {
-            addUpdate(new Update(byteCount, () -> queue.applyEntry(entry, this::observeTransition)));
+            addUpdate(new Update(
+                    byteCount, plannerLoop.getNowMs(), () -> queue.applyEntry(entry, this::observeTransition)));
         }
     }
 
@@ -60,7 +63,7 @@ public final class PlannerReplica {
         QueueSnapshot snapshot = store.createQueueSnapshot();
         backlog.clear();
         backlogBytes = 0;
-        addUpdate(new Update(0, () -> {
+        addUpdate(new Update(0, plannerLoop.getNowMs(), () -> {
             queue.restoreSnapshot(snapshot);
             planner.rebuildPlanner();
             requestRound();
@@ -73,12 +76,22 @@ public final class PlannerReplica {
 
     /** Starts planning rounds, and returns the action that stops them. */
     public Runnable startPlanning(QueueClock clock, PlanningLoop.RoundExecutor executor) {
-        PlanningLoop rounds = new PlanningLoop(plannerLoop, clock, planner, executor);
+        PlanningLoop rounds = new PlanningLoop(plannerLoop, clock, planner, executor, metrics::recordRound);
         plannerLoop.execute(() -> {
             planning = rounds;
             rounds.requestRound();
         });
         return () -> plannerLoop.execute(rounds::stop);
+    }
+
+    public MeterBinder getMetrics() {
+        return metrics;
+    }
+
+    private synchronized long getLagMs() {
+        return backlog.isEmpty()
+                ? 0
+                : plannerLoop.getNowMs() - backlog.element().addedAtMs();
     }
 
     private void observeTransition(Transition transition) {

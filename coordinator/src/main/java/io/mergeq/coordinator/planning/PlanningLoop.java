@@ -6,6 +6,7 @@ import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** Runs the planner's rounds for one leader term, with the commands of at most one round in flight. */
 public final class PlanningLoop {
@@ -13,12 +14,13 @@ public final class PlanningLoop {
     static final long RETRY_DELAY_MS = 100;
 
     /** Bounds the preparation of a round, which other commands could otherwise extend without end. */
-    static final long MAX_PREPARATION_MS = 100;
+    static final long MAX_PREPARATION_MS = 20;
 
     private final EventLoop loop;
     private final QueueClock clock;
     private final Planner planner;
     private final RoundExecutor executor;
+    private final LongConsumer durationRecorder;
     private EventLoop.Timer timer = () -> {};
     private boolean roundInFlight;
     private boolean preparing;
@@ -31,11 +33,13 @@ public final class PlanningLoop {
         CompletableFuture<Void> executeRound(List<Command> round);
     }
 
-    PlanningLoop(EventLoop loop, QueueClock clock, Planner planner, RoundExecutor executor) {
+    PlanningLoop(
+            EventLoop loop, QueueClock clock, Planner planner, RoundExecutor executor, LongConsumer durationRecorder) {
         this.loop = loop;
         this.clock = clock;
         this.planner = planner;
         this.executor = executor;
+        this.durationRecorder = durationRecorder;
     }
 
     /** Schedules a round after the tasks that are already due, or after the round in flight. */
@@ -56,17 +60,18 @@ public final class PlanningLoop {
     private void scheduleRound(long delayMs) {
         timer.cancel();
         if (!stopped) {
-            timer = loop.scheduleTask(delayMs, () -> prepareRound(loop.getNowMs() + MAX_PREPARATION_MS));
+            timer = loop.scheduleTask(delayMs, () -> prepareRound(loop.getNowMs()));
         }
     }
 
     /** Runs each part of the preparation as its own task, so that the round sees the entries that arrive meanwhile. */
-    private void prepareRound(long deadlineMs) {
-        preparing = !planner.prepareRound(clock.getNowMs()) && loop.getNowMs() < deadlineMs;
+    private void prepareRound(long startMs) {
+        preparing = !planner.prepareRound(clock.getNowMs()) && loop.getNowMs() < startMs + MAX_PREPARATION_MS;
         if (preparing) {
-            timer = loop.scheduleTask(0, () -> prepareRound(deadlineMs));
+            timer = loop.scheduleTask(0, () -> prepareRound(startMs));
         } else {
             runRound();
+            durationRecorder.accept(loop.getNowMs() - startMs);
         }
     }
 

@@ -38,12 +38,10 @@ final class RebuildingPlanner implements Planner {
 
     @Override
     public void observeTransition(Transition transition) {
-        if (PlannerEvents.requiresRebuild(transition)) {
-            delegate = null;
-        }
+
         try {
             if (delegate != null) {
-                delegate.observeTransition(PlannerEvents.removeMainlineEvents(transition));
+                delegate.observeTransition(transition);
             }
         } catch (RuntimeException e) {
             discardPlanner(e);

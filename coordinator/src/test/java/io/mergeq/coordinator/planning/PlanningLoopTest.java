@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class PlanningLoopTest {
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final List<String> calls = new ArrayList<>();
+    private final List<Long> durationsMs = new ArrayList<>();
     private long nowMs;
 
     @Test
@@ -34,6 +35,7 @@ class PlanningLoopTest {
         createLoop(Integer.MAX_VALUE, PlanningLoop.MAX_PREPARATION_MS / 2).requestRound();
         loop.advanceTime(1);
         assertThat(calls).containsExactly("part", "part", "round");
+        assertThat(durationsMs).containsExactly(PlanningLoop.MAX_PREPARATION_MS);
     }
 
     private PlanningLoop createLoop(int partCount, long partDurationMs) {
@@ -76,6 +78,10 @@ class PlanningLoopTest {
             }
         };
         return new PlanningLoop(
-                timedLoop, new QueueClock(timedLoop, () -> Instant.EPOCH), planner, round -> new CompletableFuture<>());
+                timedLoop,
+                new QueueClock(timedLoop, () -> Instant.EPOCH),
+                planner,
+                round -> new CompletableFuture<>(),
+                durationsMs::add);
     }
 }

@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ChangeBelief;
 import java.util.List;
 
@@ -12,183 +13,136 @@ import java.util.List;
  * shrink with every build of the head that already runs, so builds are valued in the order in which they are added.
  */
 final class BuildValuation {
-    // When a build's two gains accrue, in mean build durations after its finish.
-    private static final double DECISION_LOOKAHEAD = 0.1;
-    private static final double INFORMATION_LOOKAHEAD = 0.87;
-
-    /** The gain from running a necessary build now, even with slack, instead of when slots may cost more. */
-    private static final double THROUGHPUT_RATE = 3.4;
-
-    /** Bounds the value of a build that is certain to be needed. */
-    private static final double MIN_WASTE_SHARE = 0.09;
-
-    /** The probability that a path which does not hold is refuted before its build finishes. */
-    private static final double EARLY_REFUTATION_PROBABILITY = 0.25;
-
-    // Corrections to the terms of the estimate, found by search: see journal/adaptive-policy.md.
-    private static final double PATH_PROBABILITY_EXPONENT = 1.09;
-    private static final double PROBE_WEIGHT = 0.78;
-    private static final double CONFLICT_WEIGHT = 1.5;
-    private static final double SUSPICION_WEIGHT = 0.6;
-    private static final double FLAKE_WEIGHT = 2;
-    private static final double CONFIRMATION_WEIGHT = 0.45;
-    private static final double FALSE_POSITIVE_WEIGHT = 0.2;
-
     private static final double MAX_HEDGE_NEED = 0.7;
     private static final double MIN_UNCERTAINTY = 1e-4;
 
-    /** A path that the model cannot explain, such as one that does not merge, waits after this many failures. */
-    private static final int MAX_SPECULATIVE_FAILURES = 4;
-
     private final Head head;
-    private final ChangeBelief belief;
+    private final PlannerParameters parameters;
     private final double decisionRate;
     private final double maxThroughputRate;
     private final double informationRate;
     private final double defectUncertainty;
     private final double conflictUncertainty;
-    private final double falsePositiveProbability;
-    private final double flakeNeed;
+    private final double falseAlarmProbability;
+    private final double soundProbability;
+    private final double flakeProbability;
     private final double confirmationNeed;
     private final boolean isUncertain;
-    private double allIncludedConclusiveProbability = 1;
 
-    /** The probabilities that the builds added so far leave a defect, or a conflict, undetected. */
-    private double defectMissProbability = 1;
+    /** The probability that none of the dependencies that are likely to land fails a build. */
+    private double baseClarity = 1;
 
-    private double conflictMissProbability = 1;
+    // The probabilities that the builds added so far detect a defect, and a conflict.
+    private double defectDetection;
+    private double conflictDetection;
+
     private double expectedResultCount;
-    private double secondResultNeed = 1;
-    private double falsePositiveGain;
 
-    BuildValuation(Head head, DelayCostModel costs, long nowMs) {
+    BuildValuation(Head head, Head[] dependencies, DelayCostModel costs, PlannerParameters parameters, long nowMs) {
         this.head = head;
-        this.belief = head.belief;
+        this.parameters = parameters;
+        ChangeBelief belief = head.belief;
         double scaleMs = costs.getTimeScaleMs();
         // The probability that the head is neither withdrawn nor failed with its stack parent.
         double relevance = (1 - head.cancelProbability) * (head.parent == null ? 1 : head.parent.getLandProbability());
-
-        this.maxThroughputRate = relevance * THROUGHPUT_RATE * head.delayCurve.backlogDiscount;
+        this.maxThroughputRate = relevance * parameters.throughputRate() * head.delayCurve.backlogDiscount;
         double finishMs = nowMs + head.durationMs;
-        this.decisionRate = relevance * costs.getDecisionRate(head, finishMs + DECISION_LOOKAHEAD * scaleMs);
-        this.informationRate = relevance * costs.getInformationRate(head, finishMs + INFORMATION_LOOKAHEAD * scaleMs);
-        double blame = belief.getBlameProbability();
-        double suspicionUncertainty = SUSPICION_WEIGHT * Bounds.min(blame, 1 - blame);
+        this.decisionRate = relevance * costs.getDecisionRate(head, finishMs);
+        this.informationRate =
+                relevance * costs.getInformationRate(head, finishMs + parameters.informationLookahead() * scaleMs);
+
+        double suspicion = parameters.suspicionWeight() * Bounds.min(head.blame, 1 - head.blame);
         double defect = belief.getUntestedDefectProbability();
-        this.isUncertain = !head.isRejectable()
-                && suspicionUncertainty + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
-        this.defectUncertainty = isUncertain ? defect + suspicionUncertainty * (1 - belief.getConflictBlameShare()) : 0;
-        this.conflictUncertainty = CONFLICT_WEIGHT
-                * (belief.getUntestedConflictProbability() + suspicionUncertainty * belief.getConflictBlameShare());
-        double flake =
-                Bounds.min(defect + suspicionUncertainty, belief.getFlakeProbability() * belief.getSoundProbability());
-        this.falsePositiveProbability = isUncertain ? FALSE_POSITIVE_WEIGHT * flake : 0;
-        double sound = belief.getSoundProbability();
-        this.flakeNeed = FLAKE_WEIGHT * sound * belief.getFlakeProbability();
-        boolean needsTwoFailures =
-                sound * belief.getRepeatFlakeProbability() > Head.MAX_FALSE_REJECTION_PROBABILITY * (1 - sound);
-        this.confirmationNeed = needsTwoFailures ? CONFIRMATION_WEIGHT * (1 - sound) : 0;
+        this.isUncertain = !head.rejectable && suspicion + defect + head.conflictRisk > MIN_UNCERTAINTY;
+        this.defectUncertainty = isUncertain ? defect + suspicion * (1 - belief.getConflictBlameShare()) : 0;
+        this.conflictUncertainty = isUncertain
+                ? parameters.conflictWeight() * (head.conflictRisk + suspicion * belief.getConflictBlameShare())
+                : 0;
+        this.soundProbability = belief.getSoundProbability();
+        this.flakeProbability = belief.getFlakeProbability();
+        this.falseAlarmProbability = isUncertain
+                ? parameters.falseAlarmWeight() * Bounds.min(defect + suspicion, flakeProbability * soundProbability)
+                : 0;
+        this.confirmationNeed =
+                soundProbability * flakeProbability > parameters.confirmationThreshold() * (1 - soundProbability)
+                        ? parameters.confirmationWeight() * (1 - soundProbability)
+                        : 0;
         if (isUncertain) {
-            for (int index = 0; index < head.getDependencies().length; index++) {
-                allIncludedConclusiveProbability *= getHarmlessProbability(index);
+            for (Head dependency : dependencies) {
+                baseClarity *= dependency.getLandProbability() < 0.5 ? 1 : 1 - head.estimateExposure(dependency);
             }
         }
     }
 
-    CandidatePath createPath(List<Head> excluded, long key, double score) {
+    /** Creates a path that omits {@code excluded}, of a head that has the {@code unlikely} dependencies. */
+    CandidatePath createPath(List<Head> excluded, List<Head> unlikely, long key, double score) {
         double probability = Math.exp(score);
-        double conclusiveResultProbability = allIncludedConclusiveProbability;
+        double clarity = baseClarity;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                conclusiveResultProbability /= getHarmlessProbability(head.getDependencyIndex(dependency));
+                clarity /= dependency.getLandProbability() < 0.5 ? 1 : 1 - head.estimateExposure(dependency);
+            }
+            for (Head dependency : unlikely) {
+                clarity *=
+                        PathDistribution.isExcluded(excluded, dependency) ? 1 : 1 - head.estimateExposure(dependency);
             }
         }
-        return new CandidatePath(
-                excluded,
-                key,
-                probability,
-                Math.exp(score * PATH_PROBABILITY_EXPONENT),
-                Bounds.min(1, conclusiveResultProbability) * (1 - EARLY_REFUTATION_PROBABILITY * (1 - probability)));
+        double refutation = parameters.earlyRefutationShare() * (1 - probability);
+        return new CandidatePath(excluded, key, probability, Bounds.min(1, clarity) * Bounds.max(0, 1 - refutation));
     }
 
     /** Returns the value of one more build of {@code path}. */
     double getPathValue(CandidatePath path) {
-        if (path.decided) {
-            return 0;
-        }
-        if (path.runningCount == 0 && !path.failed && head.oldest) {
-            // No starvation: every change becomes the oldest, and then only this build can decide it.
-            return Double.MAX_VALUE;
-        }
-        if (path.failureCount >= MAX_SPECULATIVE_FAILURES && head.getDependencies().length > 0) {
-            return 0;
-        }
-        double decidingProbability = path.correctedProbability * getNeedProbability(path);
-        double revealed = getRevealedProbability(path.conclusiveResultProbability)
-                + conflictUncertainty * getDetectionGain(conflictMissProbability, path.conclusiveResultProbability);
-        double throughputRate = maxThroughputRate * Math.sqrt(decidingProbability);
-        return (decidingProbability * (decisionRate + throughputRate) + revealed * informationRate)
-                / (1 - decidingProbability + MIN_WASTE_SHARE);
+        double decidingProbability = Math.pow(path.probability, parameters.pathExponent()) * getNeedProbability(path);
+        double throughputRate = maxThroughputRate * Math.pow(decidingProbability, parameters.throughputExponent());
+        return (decidingProbability * (decisionRate + throughputRate)
+                        + getRevealedProbability(path.clarity, 1) * informationRate)
+                / (1 - decidingProbability + parameters.minWasteShare());
     }
 
-    double getProbeValue() {
-        return PROBE_WEIGHT * getRevealedProbability(1) * informationRate / (1 + MIN_WASTE_SHARE);
+    double getProbeValue(ProbeDesign probe) {
+        double revealed = getRevealedProbability(probe.clarity(), probe.conflictCoverage())
+                + parameters.poolWeight() * probe.pooledRisk() * Bounds.max(0, probe.clarity() - conflictDetection);
+        return parameters.probeWeight() * revealed * informationRate;
     }
 
-    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false positive. */
+    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
     boolean hasDiminishingValues() {
         return expectedResultCount >= 1;
     }
 
-    void addPathBuild(CandidatePath path) {
-        addResult(path.conclusiveResultProbability);
-        conflictMissProbability -= getDetectionGain(conflictMissProbability, path.conclusiveResultProbability);
-    }
-
-    void addProbe() {
-        addResult(1);
-    }
-
-    private void addResult(double conclusiveResultProbability) {
-        defectMissProbability -= getDetectionGain(defectMissProbability, conclusiveResultProbability);
-        expectedResultCount += conclusiveResultProbability;
-        secondResultNeed = Bounds.clamp(2 - expectedResultCount, 0, 1);
-        falsePositiveGain = falsePositiveProbability * Bounds.min(1, expectedResultCount) * secondResultNeed;
+    /** Records a build that exercises {@code conflictCoverage} of the head's conflicts. */
+    void addBuild(double clarity, double conflictCoverage) {
+        // The same dependencies tend to fail every build of a head, so only a clearer build adds detection.
+        defectDetection = Bounds.max(defectDetection, clarity);
+        conflictDetection = Bounds.max(conflictDetection, clarity * conflictCoverage);
+        expectedResultCount += clarity;
     }
 
     /** Returns the probability that the builds added so far do not decide the head, given that {@code path} holds. */
     private double getNeedProbability(CandidatePath path) {
         if (path.failed) {
-            return path.runningCount == 0 ? belief.getSoundProbability() : 0;
+            return path.runningCount == 0 ? soundProbability : 0;
         }
-        if (path.runningCount == 0) {
+        if (path.runningCount < path.missingPassCount) {
             return 1;
         }
-        return Bounds.min(MAX_HEDGE_NEED, flakeNeed + confirmationNeed * secondResultNeed);
+        double flakeNeed = parameters.flakeWeight() * soundProbability;
+        for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {
+            flakeNeed *= flakeProbability * path.missingPassCount;
+        }
+        return Bounds.min(
+                MAX_HEDGE_NEED, flakeNeed + (path.runningCount == 1 ? confirmationNeed * getSecondResultNeed() : 0));
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
-    private double getRevealedProbability(double conclusiveResultProbability) {
-        return defectUncertainty * getDetectionGain(defectMissProbability, conclusiveResultProbability)
-                + falsePositiveGain * conclusiveResultProbability;
+    private double getRevealedProbability(double clarity, double conflictCoverage) {
+        return defectUncertainty * Bounds.max(0, clarity - defectDetection)
+                + conflictUncertainty * Bounds.max(0, clarity * conflictCoverage - conflictDetection)
+                + falseAlarmProbability * Bounds.min(1, expectedResultCount) * getSecondResultNeed() * clarity;
     }
 
-    /** The same dependencies tend to fail every build of a head, so only a clearer build adds detection. */
-    private static double getDetectionGain(double missProbability, double conclusiveResultProbability) {
-        return Bounds.max(0, conclusiveResultProbability - (1 - missProbability));
-    }
-
-    private double getHarmlessProbability(int dependencyIndex) {
-        Head dependency = head.getDependencies()[dependencyIndex];
-        ChangeBelief other = dependency.belief;
-        double untested = other.getUntestedDefectProbability() + other.getUntestedConflictProbability();
-        double exposure = dependency.cancelProbability;
-        if (untested > MIN_UNCERTAINTY * 10) {
-            exposure += untested * head.getSharedFraction(dependencyIndex);
-        }
-        if (other.getBlameProbability() > 0.01) {
-            exposure += belief.getKnownExposure(other);
-        }
-        return Bounds.max(0.01, 1 - exposure);
+    private double getSecondResultNeed() {
+        return Bounds.clamp(2 - expectedResultCount, 0, 1);
     }
 }

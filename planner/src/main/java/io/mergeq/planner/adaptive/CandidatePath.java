@@ -1,11 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.queue.ChangeId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One path of a head, and the builds that run it or have decided it. */
 final class CandidatePath {
+    /** In queue order. */
     final List<Head> excluded;
 
     /** See {@link Head#computePathKey}. */
@@ -13,19 +12,16 @@ final class CandidatePath {
 
     final double probability;
 
-    /** {@link #probability} with the correction that {@link BuildValuation} applies. */
-    final double correctedProbability;
-
     /** The probability that a build of this path finishes and is not failed by a dependency. */
-    final double conclusiveResultProbability;
+    final double clarity;
 
-    /** Whether a passed build lands the head if this path holds. */
-    boolean decided;
+    /** The number of further passes after which the head lands if this path holds. */
+    int missingPassCount;
 
     /** Whether a finished build fails the head if this path holds, unless new evidence clears the head. */
     boolean failed;
 
-    /** Whether a build of this path is on a worker that has stopped responding. */
+    /** Whether a build of this path is on a worker that has fallen silent. */
     boolean interrupted;
 
     boolean hasSpeculativeBuild;
@@ -36,28 +32,14 @@ final class CandidatePath {
     /** The value of one more build of this path can no longer exceed this. */
     double valueBound = Double.POSITIVE_INFINITY;
 
-    /** The path that the head's stream created before this one. */
-    @Nullable
-    CandidatePath previous;
-
-    CandidatePath(
-            List<Head> excluded,
-            long key,
-            double probability,
-            double correctedProbability,
-            double conclusiveResultProbability) {
+    CandidatePath(List<Head> excluded, long key, double probability, double clarity) {
         this.excluded = excluded;
         this.key = key;
         this.probability = probability;
-        this.correctedProbability = correctedProbability;
-        this.conclusiveResultProbability = conclusiveResultProbability;
+        this.clarity = clarity;
     }
 
-    List<ChangeId> getExcludedIds() {
-        return switch (excluded.size()) {
-            case 0 -> List.of();
-            case 1 -> List.of(excluded.get(0).id);
-            default -> excluded.stream().map(dependency -> dependency.id).toList();
-        };
+    boolean isDecided() {
+        return missingPassCount <= 0;
     }
 }

@@ -2,13 +2,18 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.DurationPrior;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,62 +21,76 @@ import org.jspecify.annotations.Nullable;
  * hedges of its running paths and with a probe. It also finds the head's least valuable running build.
  */
 final class CandidateStream {
-    private static final double MIN_PATH_SCORE = Math.log(0.001);
+    static final double MIN_PATH_SCORE = Math.log(0.001);
+
+    /** Bounds the work of one evaluation. */
+    private static final int MAX_RANK = 64;
 
     /** The share of a head's risk that one build exercises; the rest is conflicts with changes that it omits. */
-    private static final double SURVIVAL_EVIDENCE_SHARE = 0.9;
+    private static final double SURVIVAL_EVIDENCE_SHARE = 0.95;
 
-    /** The least value of a build that replaces one on a silent worker: enough to get an idle slot. */
-    private static final double MIN_REPLACEMENT_VALUE = 1.01 * ValueAllocator.MIN_PRICE;
+    /** A path that the model cannot explain, such as one that does not merge, waits after this many failures. */
+    private static final int MAX_SPECULATIVE_FAILURES = 6;
+
+    private static final int MAX_PROBE_COUNT = 4;
+
+    /** A less clear build is not expected to settle the outcome of its head. */
+    private static final double MIN_INFORMATIVE_CLARITY = 0.4;
+
+    /** What all streams of one planner read. */
+    record Context(
+            QueueView queue,
+            HeadGraph graph,
+            DelayCostModel costs,
+            DurationPrior durations,
+            PlannerParameters parameters) {}
 
     private final Head head;
+    private final Context context;
     private final long nowMs;
-    private final DurationPrior durations;
     private final PathDistribution distribution;
     private final BuildValuation valuation;
     private final @Nullable FailureScope scope;
-    private @Nullable CandidatePath newestPath;
+    private final List<Head> unlikelyDependencies = new ArrayList<>(0);
+    private final List<CandidatePath> paths = new ArrayList<>(4);
+
+    /** The probe that could be funded. */
+    private @Nullable ProbeDesign probe;
+
+    private boolean probeInterrupted;
     private int nextRank;
     private @Nullable CandidatePath nextPath;
-    private boolean hasProbe;
-    private boolean probeInterrupted;
-
     private @Nullable CandidatePath bestPath;
     private double bestValue;
     private @Nullable Build worstBuild;
     private double worstValue = Double.POSITIVE_INFINITY;
 
-    CandidateStream(Head head, DelayCostModel costs, DurationPrior durations, long nowMs) {
+    CandidateStream(Head head, Head[] dependencies, Context context, long nowMs) {
         this.head = head;
+        this.context = context;
         this.nowMs = nowMs;
-        this.durations = durations;
-        head.untestedRiskFactor = 1;
-        this.scope = FailureScope.findScope(head);
-        this.distribution = new PathDistribution(head);
-        this.valuation = new BuildValuation(head, costs, nowMs);
-        head.nextResultAtMs = Double.POSITIVE_INFINITY;
-        for (TrackedBuild tracked : head.builds) {
-            BuildRecord record = tracked.getBuild().getRecord();
-            if (record.result() == BuildResult.PASSED) {
-                getPath(tracked.getExcluded()).decided = true;
-            } else if (record.result() == BuildResult.FAILED
-                    && tracked.getBuild().isEligibleForLanding()) {
-                getPath(tracked.getExcluded()).failureCount++;
-            } else if (record.cancelReason() == CancelReason.SESSION_SUSPECTED
-                    && record.state() == BuildState.CANCELLING) {
-                if (tracked.getBuild().getKind() == BuildKind.PROBE) {
-                    probeInterrupted = true;
-                } else {
-                    getPath(tracked.getExcluded()).interrupted = true;
-                }
+        this.scope = FailureScope.findScope(head, dependencies);
+        this.distribution = new PathDistribution(head, dependencies);
+        this.valuation = new BuildValuation(head, dependencies, context.costs(), context.parameters(), nowMs);
+        for (Head dependency : dependencies) {
+            if (dependency.getLandProbability() < 0.5) {
+                unlikelyDependencies.add(dependency);
             }
         }
+        head.untestedRiskFactor = 1;
+        head.nextResultAtMs = Double.POSITIVE_INFINITY;
+        head.builds.forEach(this::addResult);
+        boolean mayProbe = head.finishedProbeCount < MAX_PROBE_COUNT && dependencies.length > 0;
         for (TrackedBuild tracked : head.builds) {
-            if (tracked.getBuild().getRecord().state() == BuildState.RUNNING) {
+            if (tracked.build.getRecord().state() == BuildState.RUNNING) {
+                if (tracked.isProbe() && tracked.design == null) {
+                    tracked.design = designProbe(dependencies);
+                }
+                mayProbe &= !tracked.isProbe();
                 addRunningBuild(tracked);
             }
         }
-
+        probe = mayProbe ? designProbe(dependencies) : null;
         selectBest();
     }
 
@@ -83,12 +102,21 @@ final class CandidateStream {
     /** Returns the command that funds the best candidate, and advances as if it were applied. */
     Command.FundBuild takeBest() {
         CandidatePath path = bestPath;
-        BuildKind kind =
-                path == null ? BuildKind.PROBE : path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
-
-        addBuild(path, kind, nowMs + head.durationMs);
+        Command.FundBuild command;
+        if (path == null) {
+            ProbeDesign design = Objects.requireNonNull(probe);
+            List<Head> included =
+                    design.drawDependencies(head, context.graph().listDependencies(head), context.parameters());
+            command = Command.FundBuild.createProbe(head.id, Head.getIds(included));
+            addBuild(design.clarity(), design.conflictCoverage(), nowMs + head.durationMs);
+            probe = null;
+        } else {
+            BuildKind kind = path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
+            command = new Command.FundBuild(head.id, kind, Head.getIds(path.excluded));
+            addPathBuild(path, kind, nowMs + head.durationMs);
+        }
         selectBest();
-        return new Command.FundBuild(head.id, kind, path == null ? List.of() : path.getExcludedIds());
+        return command;
     }
 
     @Nullable
@@ -100,70 +128,129 @@ final class CandidateStream {
         return worstValue;
     }
 
-    /** Returns a linked list of the paths that are decided or running, and the likeliest path that is neither. */
-    @Nullable
-    CandidatePath getNewestPath() {
-        return newestPath;
+    /** Returns the paths that are decided or running, and the likeliest path that is neither. */
+    List<CandidatePath> getPaths() {
+        return paths;
+    }
+
+    private ProbeDesign designProbe(Head[] dependencies) {
+        return context.queue().getRulesVersion() < RulesVersion.V2
+                ? ProbeDesign.ALONE
+                : ProbeDesign.of(head, dependencies, context.parameters());
+    }
+
+    private void addResult(TrackedBuild tracked) {
+        BuildRecord record = tracked.build.getRecord();
+        boolean interrupted =
+                record.cancelReason() == CancelReason.SESSION_SUSPECTED && record.state() == BuildState.CANCELLING;
+        if (tracked.isProbe()) {
+            probeInterrupted |= interrupted;
+        } else if (tracked.build.isEligibleForLanding() && (interrupted || record.state() == BuildState.FINISHED)) {
+            CandidatePath path = getPath(tracked.getExcluded());
+            path.missingPassCount -= record.result() == BuildResult.PASSED ? 1 : 0;
+            path.failureCount += record.result() == BuildResult.FAILED ? 1 : 0;
+            path.interrupted |= interrupted;
+        }
     }
 
     private void addRunningBuild(TrackedBuild tracked) {
-        Build build = tracked.getBuild();
-        CandidatePath path = build.getKind() == BuildKind.PROBE ? null : getPath(tracked.getExcluded());
+        Build build = tracked.build;
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
+        double value;
+        double clarity;
+        ProbeDesign design = tracked.design;
+        if (design != null) {
+            value = getProbeValue(design);
+            clarity = design.clarity();
+            addBuild(clarity, design.conflictCoverage(), nowMs + remainingMs);
+        } else {
+            CandidatePath path = getPath(tracked.getExcluded());
+            value = getPathValue(path);
+            clarity = path.clarity;
+            addPathBuild(path, build.getKind(), nowMs + remainingMs);
+        }
         // Preemption forfeits the elapsed time and saves only the remaining time.
-        double value = getValue(path) * (1 + elapsedMs / remainingMs);
+        value *= 1 + context.parameters().elapsedWeight() * elapsedMs / remainingMs;
         if (value < worstValue) {
             worstValue = value;
             worstBuild = build;
         }
-        addBuild(path, build.getKind(), nowMs + remainingMs);
-        double conclusiveResultProbability = path == null ? 1 : path.conclusiveResultProbability;
-        head.untestedRiskFactor = Bounds.min(
-                head.untestedRiskFactor,
-                1
-                        - SURVIVAL_EVIDENCE_SHARE
-                                * conclusiveResultProbability
-                                * (1 - durations.getSurvivalRatio(elapsedMs)));
+        double detectedShare =
+                SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs));
+        head.untestedRiskFactor = Bounds.min(head.untestedRiskFactor, 1 - detectedShare);
     }
 
-    private void addBuild(@Nullable CandidatePath path, BuildKind kind, double finishMs) {
-        if (path == null) {
-            hasProbe = true;
-            valuation.addProbe();
-        } else {
-            valuation.addPathBuild(path);
-            path.runningCount++;
-            path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
-            path.earliestFinishMs = Bounds.min(path.earliestFinishMs, finishMs);
-        }
-        if (path == null || path.conclusiveResultProbability > 0.4) {
+    private void addPathBuild(CandidatePath path, BuildKind kind, double finishMs) {
+        path.runningCount++;
+        path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
+        path.earliestFinishMs = Bounds.min(path.earliestFinishMs, finishMs);
+        addBuild(path.clarity, 1, finishMs);
+    }
+
+    private void addBuild(double clarity, double conflictCoverage, double finishMs) {
+        valuation.addBuild(clarity, conflictCoverage);
+        if (clarity > MIN_INFORMATIVE_CLARITY) {
             head.nextResultAtMs = Bounds.min(head.nextResultAtMs, finishMs);
         }
     }
 
-    /** Returns the value of one more build of {@code path}, or of a probe if that is null. */
-    private double getValue(@Nullable CandidatePath path) {
-        double value = path == null ? valuation.getProbeValue() : valuation.getPathValue(path);
-        boolean isReplacement =
-                path == null ? probeInterrupted : path.interrupted && path.runningCount == 0 && !path.decided;
-        return isReplacement ? Bounds.max(value, MIN_REPLACEMENT_VALUE) : value;
+    private double getPathValue(CandidatePath path) {
+        if (path.isDecided() || (path.failureCount >= MAX_SPECULATIVE_FAILURES && head.dependencyCount > 0)) {
+            return 0;
+        }
+        if (path.runningCount == 0 && !path.failed && head.oldest) {
+            // No starvation: every change becomes the oldest, and then only this build can decide it.
+            return Double.MAX_VALUE;
+        }
+        return applyReplacementFloor(valuation.getPathValue(path), path.interrupted && path.runningCount == 0);
+    }
+
+    private double getProbeValue(ProbeDesign design) {
+        return applyReplacementFloor(valuation.getProbeValue(design), probeInterrupted);
+    }
+
+    /** A build that replaces one on a silent worker is worth at least an idle slot. */
+    private double applyReplacementFloor(double value, boolean isReplacement) {
+        return isReplacement
+                ? Bounds.max(value, Math.nextUp(context.parameters().minSlotPrice()))
+                : value;
+    }
+
+    private CandidatePath getPath(List<Head> excluded) {
+        long key = Head.computePathKey(excluded);
+        // A head has few paths, and selectBest visits them all anyway.
+        for (CandidatePath known : paths) {
+            if (known.key == key) {
+                return known;
+            }
+        }
+        CandidatePath path = valuation.createPath(excluded, unlikelyDependencies, key, distribution.getScore(excluded));
+        path.missingPassCount = 1;
+        path.failed = scope != null && scope.isDecided(excluded);
+        paths.add(path);
+        return path;
     }
 
     private void selectBest() {
         while (nextRank == 0
-                || (nextPath != null
-                        && (nextPath.decided || (nextPath.failed && nextRank < 16) || nextPath.runningCount > 0))) {
+                || (nextRank < MAX_RANK
+                        && nextPath != null
+                        && (nextPath.isDecided() || nextPath.failed || nextPath.runningCount > 0))) {
             List<Head> excluded = distribution.findPath(nextRank++, MIN_PATH_SCORE);
             nextPath = excluded == null ? null : getPath(excluded);
+            if (nextPath != null && nextPath.failed && nextRank > 12) {
+                nextPath = null;
+            }
         }
         bestPath = null;
-        bestValue = hasProbe ? 0 : getValue(null);
-        for (CandidatePath path = newestPath; path != null; path = path.previous) {
+        bestValue = probe == null ? 0 : getProbeValue(probe);
+        int maxHedgeCount = context.queue().getMaxHedgeCount();
+        for (CandidatePath path : paths) {
             if (path.valueBound <= bestValue) {
                 continue;
             }
-            double value = path.runningCount < 2 ? getValue(path) : 0;
+            double value = path.runningCount <= maxHedgeCount ? getPathValue(path) : 0;
             if (valuation.hasDiminishingValues()) {
                 path.valueBound = value;
             }
@@ -172,20 +259,5 @@ final class CandidateStream {
                 bestPath = path;
             }
         }
-    }
-
-    private CandidatePath getPath(List<Head> excluded) {
-        long key = Head.computePathKey(excluded);
-        // A head has few paths, and selectBest visits them all anyway.
-        for (CandidatePath known = newestPath; known != null; known = known.previous) {
-            if (known.key == key) {
-                return known;
-            }
-        }
-        CandidatePath path = valuation.createPath(excluded, key, distribution.getScore(excluded));
-        path.failed = scope != null && scope.isDecided(excluded);
-        path.previous = newestPath;
-        newestPath = path;
-        return path;
     }
 }

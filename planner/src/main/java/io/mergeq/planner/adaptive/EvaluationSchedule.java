@@ -26,10 +26,11 @@ final class EvaluationSchedule {
     private double sweepStartMs = Double.NEGATIVE_INFINITY;
 
     void markDue(Head head) {
+        head.outdated = true;
         if (!head.due) {
             head.due = true;
             Head last = orderedDueHeads.peekLast();
-            (last == null || last.sequence < head.sequence ? orderedDueHeads : otherDueHeads).add(head);
+            (last == null || last.index < head.index ? orderedDueHeads : otherDueHeads).add(head);
         }
     }
 
@@ -38,7 +39,7 @@ final class EvaluationSchedule {
         head.outdated = true;
         head.drift += drift;
         // An evaluation costs time per dependency, and one dependency among many seldom changes what is funded.
-        if (head.drift > MAX_DRIFT + MAX_DRIFT_PER_DEPENDENCY * head.getDependencies().length) {
+        if (head.drift > MAX_DRIFT + MAX_DRIFT_PER_DEPENDENCY * head.dependencyCount) {
             markDue(head);
         }
     }
@@ -48,7 +49,7 @@ final class EvaluationSchedule {
     Head pollDueHead() {
         for (Head head = pollOldestHead(); head != null; head = pollOldestHead()) {
             head.due = false;
-            if (!head.resolved) {
+            if (!head.resolved && head.outdated) {
                 return head;
             }
         }
@@ -81,7 +82,7 @@ final class EvaluationSchedule {
     private @Nullable Head pollOldestHead() {
         Head ordered = orderedDueHeads.peek();
         Head other = otherDueHeads.peek();
-        return other == null || (ordered != null && ordered.sequence < other.sequence)
+        return other == null || (ordered != null && ordered.index < other.index)
                 ? orderedDueHeads.poll()
                 : otherDueHeads.poll();
     }

@@ -14,44 +14,48 @@ import org.jspecify.annotations.Nullable;
  * that affect the failed target, or for all dependencies if its builds name no target.
  */
 final class FailureScope {
-    private final Set<Head> dependencies;
-
+    private final @Nullable String target;
     private final Set<Long> decidedPathKeys = new HashSet<>();
 
-    private FailureScope(Head head, @Nullable String target) {
-        List<Head> scoped = Arrays.stream(head.getDependencies())
-                .filter(dependency ->
-                        target == null || dependency.change.getSpec().affectsTarget(target))
-                .toList();
-        this.dependencies = new HashSet<>(scoped);
-
+    private FailureScope(Head head, Head[] dependencies) {
+        String blamedTarget = head.belief.findBlamedTarget();
+        this.target = blamedTarget != null && head.change.getSpec().listsTarget(blamedTarget) ? blamedTarget : null;
         for (TrackedBuild tracked : head.builds) {
-            BuildRecord build = tracked.getBuild().getRecord();
+            BuildRecord build = tracked.build.getRecord();
             boolean decides = target == null
                     ? build.result() == BuildResult.FAILED && !build.isContradicted()
                     : build.failedTargets().contains(target) && !build.isContradictedOn(target);
             if (decides) {
-                decidedPathKeys.add(Head.computePathKey(restrictPath(tracked.getExcluded())));
+                decidedPathKeys.add(computeKey(
+                        tracked.isProbe()
+                                ? Arrays.stream(dependencies)
+                                        .filter(dependency -> !tracked.build.includesDependency(dependency.change))
+                                        .toList()
+                                : tracked.getExcluded()));
             }
         }
     }
 
     /** Returns null unless the evidence against {@code head} suffices both for the planner and for the state machine. */
-    static @Nullable FailureScope findScope(Head head) {
-        if (!head.isRejectable()
-                || (VerdictRules.findConfirmedFailure(head.change) == null
-                        && !VerdictRules.findMatchingFailures(head.change).isEmpty())) {
+    static @Nullable FailureScope findScope(Head head, Head[] dependencies) {
+        if (!head.rejectable
+                || (!VerdictRules.findMatchingFailures(head.change).isEmpty()
+                        && VerdictRules.findConfirmedFailure(head.change) == null)) {
             return null;
         }
-        return new FailureScope(head, head.belief.findBlamedTarget());
+        return new FailureScope(head, dependencies);
     }
 
     /** Returns whether a finished build fails the head if the path that omits {@code excluded} holds. */
     boolean isDecided(List<Head> excluded) {
-        return !decidedPathKeys.isEmpty() && decidedPathKeys.contains(Head.computePathKey(restrictPath(excluded)));
+        return !decidedPathKeys.isEmpty() && decidedPathKeys.contains(computeKey(excluded));
     }
 
-    private List<Head> restrictPath(List<Head> excluded) {
-        return excluded.stream().filter(dependencies::contains).toList();
+    private long computeKey(List<Head> excluded) {
+        long key = 0;
+        for (Head dependency : excluded) {
+            key += target == null || dependency.change.getSpec().affectsTarget(target) ? dependency.pathKey : 0;
+        }
+        return key;
     }
 }

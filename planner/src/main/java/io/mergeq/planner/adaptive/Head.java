@@ -1,50 +1,63 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The planner's state for one pending change. */
+/** The planner's state for one change in the {@link PlanningWindow}. */
 final class Head {
-    /** A change is failed only once the probability that this is a false rejection is at most this. */
-    static final double MAX_FALSE_REJECTION_PROBABILITY = 0.012;
+    static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.index, right.index);
 
     private static final double MIN_PROBABILITY = 1e-6;
     private static final double ABSOLUTE_TOLERANCE = 5e-4;
     private static final double RELATIVE_TOLERANCE = 0.15;
-    private static final int MAX_LINEAR_SEARCH_SIZE = 32;
-
-    static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.sequence, right.sequence);
 
     final PendingChange change;
     final ChangeId id;
-    final long sequence;
+    final long index;
     final long acceptedAtMs;
     final ChangeBelief belief;
-    private Head[] dependencies;
-    private double[] sharedFractions;
-    final List<Head> dependents = new ArrayList<>();
+    final int targetCount;
+
+    /** The bit that stands for this head in {@link #dependencies} and {@link #dependents} of the others. */
+    final int bit;
+
+    final BitSet dependencies = new BitSet();
+    final BitSet dependents = new BitSet();
+
+    /** The newest dependencies, and the newest on each target. Every other one is a dependency of one of these. */
+    final List<Head> nearDependencies = new ArrayList<>();
+
+    final List<Head> children = new ArrayList<>(0);
     final List<TrackedBuild> builds = new ArrayList<>(2);
     final DelayCurve delayCurve = new DelayCurve();
     final HeadEntry fundingEntry;
     final HeadEntry preemptionEntry;
 
     /** A pseudo-random value. The sum over a path's excluded dependencies identifies the path. */
-    private final long pathKey;
+    final long pathKey;
 
     @Nullable
     Head parent;
 
     @Nullable
     CandidateStream candidates;
+
+    int dependencyCount;
+    int dependentCount;
+
+    /** The number of dependencies that have landed. */
+    int landedDependencyCount;
+
+    /** The mean share of the smaller target set that this head has in common with a dependency. */
+    double overlap = 1;
 
     boolean due;
     boolean outdated;
@@ -53,10 +66,13 @@ final class Head {
     /** The builds proposed in the latest round that have not been applied yet. */
     int proposedBuildCount;
 
-    boolean everFunded;
+    int finishedProbeCount;
     boolean urgent;
     boolean oldest;
-    boolean suspect;
+
+    /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
+    boolean rejectable;
+
     boolean resolved;
     long evaluatedAtMs;
     double durationMs;
@@ -68,28 +84,28 @@ final class Head {
     /** When a running build is expected to say more about this change; infinite if none runs. */
     double nextResultAtMs = Double.POSITIVE_INFINITY;
 
-    private boolean hasResolvedDependency;
+    // Copies of the belief's probabilities, so that the evaluation of a dependent reads one object.
+    double blame;
+    double defectRisk;
+    double conflictRisk;
+
     private double ownProbability = 1;
     private double landProbability = 1;
     private DependencyOutcomes<Head> outcomesGivenParent;
     private DependencyOutcomes<Head> outcomes;
 
-    Head(PendingChange change, ChangeBelief belief, Head[] dependencies, @Nullable Head parent) {
+    Head(PendingChange change, ChangeBelief belief, int bit) {
         this.change = change;
         this.id = change.getId();
         this.belief = belief;
-        this.sequence = change.getSequence();
+        this.index = belief.getIndex();
+        this.targetCount = belief.getTargetCount();
+        this.bit = bit;
         this.acceptedAtMs = change.getAcceptedAtMs();
-        this.urgent = change.isUrgent();
-        this.dependencies = dependencies;
-        this.sharedFractions = new double[dependencies.length];
-        for (int index = 0; index < dependencies.length; index++) {
-            sharedFractions[index] = belief.getSharedFraction(dependencies[index].belief);
-        }
-        this.parent = parent;
-        this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
-        this.fundingEntry = new HeadEntry(this, change.getSequence());
-        this.preemptionEntry = new HeadEntry(this, -change.getSequence());
+        this.urgent = isUrgent(change);
+        this.pathKey = HashCommon.murmurHash3(index + 1);
+        this.fundingEntry = new HeadEntry(this, index);
+        this.preemptionEntry = new HeadEntry(this, -index);
         this.outcomes = new DependencyOutcomes<>(this, 1);
         this.outcomesGivenParent = outcomes;
     }
@@ -97,59 +113,48 @@ final class Head {
     /** Returns a value that identifies the path that omits {@code excluded}. */
     static long computePathKey(List<Head> excluded) {
         long key = 0;
-        for (Head dependency : excluded) {
-            key += dependency.pathKey;
+        for (int index = 0; index < excluded.size(); index++) {
+            key += excluded.get(index).pathKey;
         }
         return key;
     }
 
-    /** Returns the pending dependencies, in queue order. The caller must not mutate the array. */
-    Head[] getDependencies() {
-        if (hasResolvedDependency) {
-            removeResolvedDependencies();
+    static boolean isUrgent(PendingChange change) {
+        return change.isUrgent() || change.isPrioritized();
+    }
+
+    static List<ChangeId> getIds(List<Head> heads) {
+        return heads.isEmpty() ? List.of() : heads.stream().map(head -> head.id).toList();
+    }
+
+    /** Returns the stack parent of {@code dependency} if that is a dependency of this head too. */
+    @Nullable
+    Head findParentAmongDependencies(Head dependency) {
+        Head other = dependency.parent;
+        return other != null && dependencies.get(other.bit) ? other : null;
+    }
+
+    /** Returns the outcomes of {@code dependency}, given that its parent lands if that is a dependency too. */
+    DependencyOutcomes<Head> getOutcomes(Head dependency) {
+        return findParentAmongDependencies(dependency) == null ? dependency.outcomes : dependency.outcomesGivenParent;
+    }
+
+    /** Estimates the fraction of the targets of {@code dependency} that builds of this head exercise. */
+    double estimateSharedFraction(Head dependency) {
+        return Bounds.max(1, overlap * Math.min(targetCount, dependency.targetCount)) / dependency.targetCount;
+    }
+
+    /** Returns the probability that {@code dependency} fails a build of this head that includes it, or is withdrawn. */
+    double estimateExposure(Head dependency) {
+        double fraction = estimateSharedFraction(dependency);
+        double blamedFraction = fraction;
+        String target = dependency.blame > 0.01 ? dependency.belief.findBlamedTarget() : null;
+        if (target != null) {
+            blamedFraction = change.getSpec().affectsTarget(target) ? 1 : 0;
         }
-        return dependencies;
-    }
-
-    /** Defers the removal of {@code dependency}, so that hundreds of simultaneous landings cost one pass. */
-    void observeResolvedDependency(Head dependency) {
-        hasResolvedDependency = true;
-        if (parent == dependency) {
-            parent = null;
-        }
-    }
-
-    /** Drops every reference to other heads. */
-    void markResolved() {
-        resolved = true;
-        dependencies = new Head[0];
-        dependents.clear();
-        builds.clear();
-        candidates = null;
-        parent = null;
-    }
-
-    /** Returns the fraction of the targets of the dependency at {@code index} that builds of this head exercise. */
-    double getSharedFraction(int index) {
-        return sharedFractions[index];
-    }
-
-    int getDependencyIndex(Head dependency) {
-        Head[] pending = getDependencies();
-        if (pending.length > MAX_LINEAR_SEARCH_SIZE) {
-            return Arrays.binarySearch(pending, dependency, QUEUE_ORDER);
-        }
-        // A linear search compares references, so it reads none of the other heads.
-        int index = 0;
-        while (pending[index] != dependency) {
-            index++;
-        }
-        return index;
-    }
-
-    void addBuild(Build build) {
-        builds.add(new TrackedBuild(build, this));
-        everFunded = true;
+        double exposure =
+                (dependency.defectRisk + dependency.conflictRisk) * fraction + dependency.blame * blamedFraction;
+        return Bounds.min(0.99, dependency.cancelProbability + exposure);
     }
 
     void markEvaluated(long nowMs) {
@@ -159,30 +164,28 @@ final class Head {
         builds.removeIf(build -> !build.isRelevant());
     }
 
+    /** Drops every reference to other heads. */
+    void markResolved() {
+        resolved = true;
+        nearDependencies.clear();
+        children.clear();
+        builds.clear();
+        candidates = null;
+        parent = null;
+    }
+
     /** Returns the land probability that dependents' streams use. */
     double getLandProbability() {
         return landProbability;
     }
 
-    DependencyOutcomes<Head> getOutcomes() {
-        return outcomes;
-    }
-
-    DependencyOutcomes<Head> getOutcomesGivenParent() {
-        return outcomesGivenParent;
-    }
-
-    /** Returns whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
-    boolean isRejectable() {
-        return 1 - belief.getBlameProbability() <= MAX_FALSE_REJECTION_PROBABILITY;
-    }
-
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
     boolean publishProbability() {
-        double unblamed = 1 - belief.getBlameProbability();
-        double sound = unblamed - (unblamed - belief.getSoundProbability()) * untestedRiskFactor;
+        blame = belief.getBlameProbability();
+        defectRisk = belief.getUntestedDefectProbability() * untestedRiskFactor;
+        conflictRisk = belief.getUntestedConflictProbability();
+        double sound = 1 - blame - defectRisk - conflictRisk;
         double own = Bounds.clamp(sound * (1 - cancelProbability), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
-        suspect = SuspectGroups.isSuspect(this);
         double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1
                 && !exceedsTolerance(own, ownProbability)
@@ -194,18 +197,6 @@ final class Head {
         outcomesGivenParent = new DependencyOutcomes<>(this, own);
         outcomes = parent == null ? outcomesGivenParent : new DependencyOutcomes<>(this, joint);
         return true;
-    }
-
-    private void removeResolvedDependencies() {
-        hasResolvedDependency = false;
-        int pendingCount = 0;
-        for (int index = 0; index < dependencies.length; index++) {
-            if (!dependencies[index].resolved) {
-                dependencies[pendingCount] = dependencies[index];
-                sharedFractions[pendingCount++] = sharedFractions[index];
-            }
-        }
-        dependencies = Arrays.copyOf(dependencies, pendingCount);
     }
 
     private static boolean exceedsTolerance(double left, double right) {

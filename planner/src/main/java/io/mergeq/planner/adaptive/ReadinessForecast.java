@@ -1,6 +1,7 @@
 package io.mergeq.planner.adaptive;
 
-import org.jspecify.annotations.Nullable;
+import io.mergeq.planner.PlannerParameters;
+import java.util.List;
 
 /**
  * When the build that decides a head is expected to finish. It is one that has finished, one that runs, the best
@@ -16,16 +17,19 @@ record ReadinessForecast(
     /** The forecast of a head that has not been evaluated. It holds back no other head's value. */
     static final ReadinessForecast READY = new ReadinessForecast(1, 0, 0, 0, 0, 0);
 
-    /** The first result about a dependency does not always settle its outcome. */
-    private static final double EVIDENCE_WAIT_FACTOR = 1.25;
-
-    static ReadinessForecast of(Head head, @Nullable CandidatePath newestPath, long nowMs, double timeScaleMs) {
+    static ReadinessForecast of(
+            Head head,
+            Head[] dependencies,
+            List<CandidatePath> paths,
+            long nowMs,
+            double timeScaleMs,
+            PlannerParameters parameters) {
         double decidedProbability = 0;
         double runningProbability = 0;
         double nextProbability = 0;
         double weightedRemainingMs = 0;
-        for (CandidatePath path = newestPath; path != null; path = path.previous) {
-            if (path.decided || path.failed) {
+        for (CandidatePath path : paths) {
+            if (path.isDecided() || path.failed) {
                 decidedProbability += path.probability;
             } else if (path.runningCount > 0) {
                 runningProbability += path.probability;
@@ -41,7 +45,8 @@ record ReadinessForecast(
                 nowMs + weightedRemainingMs / Bounds.max(1e-9, runningProbability),
                 nextProbability,
                 nextFinishMs,
-                nextFinishMs + estimateEvidenceWaitMs(head, nowMs, timeScaleMs));
+                nextFinishMs
+                        + parameters.evidenceWaitFactor() * estimateEvidenceWaitMs(dependencies, nowMs, timeScaleMs));
     }
 
     /** Returns the probability that the deciding build has finished by {@code timeMs}. */
@@ -56,15 +61,15 @@ record ReadinessForecast(
     }
 
     /** The mean wait for a result about a dependency, stretched because the head needs the last of those results. */
-    private static double estimateEvidenceWaitMs(Head head, long nowMs, double timeScaleMs) {
+    private static double estimateEvidenceWaitMs(Head[] dependencies, long nowMs, double timeScaleMs) {
         double totalUncertainty = 1e-9;
         double weightedWaitMs = 0;
-        for (Head dependency : head.getDependencies()) {
+        for (Head dependency : dependencies) {
             double uncertainty = Bounds.min(dependency.getLandProbability(), 1 - dependency.getLandProbability());
             totalUncertainty += uncertainty;
             weightedWaitMs += uncertainty * Bounds.clamp(dependency.nextResultAtMs - nowMs, 0, timeScaleMs);
         }
-        return EVIDENCE_WAIT_FACTOR * weightedWaitMs / totalUncertainty * (1 + Math.log(1 + totalUncertainty));
+        return weightedWaitMs / totalUncertainty * (1 + Math.log(1 + totalUncertainty));
     }
 
     /** The distribution function of an error that is uniform between -0.5 and 0.5. */

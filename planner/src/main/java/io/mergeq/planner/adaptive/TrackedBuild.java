@@ -1,53 +1,55 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
+import io.mergeq.core.PendingChange;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.planner.inference.BuildTree;
+import io.mergeq.planner.inference.ChangeBelief;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A build, with the unresolved dependencies that its tree omits. */
+/** A build of a head, and its tree. */
 final class TrackedBuild {
-    private final Build build;
-    private final Head head;
-    private @Nullable List<Head> excluded;
+    final Build build;
+    final BuildTree tree;
 
-    TrackedBuild(Build build, Head head) {
+    /** What a probe was expected to reveal when it was first evaluated. */
+    @Nullable
+    ProbeDesign design;
+
+    private final List<Head> excluded = new ArrayList<>(0);
+
+    TrackedBuild(Build build, Head head, HeadGraph graph) {
         this.build = build;
-        this.head = head;
-    }
-
-    Build getBuild() {
-        return build;
-    }
-
-    List<Head> getExcluded() {
-        if (excluded == null) {
-            excluded = new ArrayList<>();
-            if (build.getKind() == BuildKind.PROBE
-                    || !build.getSpec().assumesNotLanded().isEmpty()) {
-                for (Head dependency : head.getDependencies()) {
-                    if (!build.includesDependency(dependency.change)) {
-                        excluded.add(dependency);
-                    }
-                }
+        List<ChangeBelief> listed = new ArrayList<>();
+        for (PendingChange change : isProbe() ? build.getIncludedDependencies() : build.getOmittedDependencies()) {
+            Head dependency = graph.getHead(change.getId());
+            listed.add(dependency.belief);
+            if (!isProbe()) {
+                excluded.add(dependency);
             }
-        } else {
-            excluded.removeIf(dependency -> dependency.resolved);
         }
+        this.tree = new BuildTree(build.getSpec(), head.belief, listed);
+    }
+
+    boolean isProbe() {
+        return build.getKind() == BuildKind.PROBE;
+    }
+
+    /** Returns the unresolved dependencies that the build's path omits, in queue order. A probe has no path. */
+    List<Head> getExcluded() {
+        excluded.removeIf(dependency -> dependency.resolved);
         return excluded;
     }
 
-    /** Returns whether the build runs, or has or may yet give a result that could decide its head. */
+    /** Returns whether the build holds a slot, or has a result that could decide its head. */
     boolean isRelevant() {
         BuildRecord record = build.getRecord();
-        if (record.state() == BuildState.CANCELLING) {
-            return build.getKind() == BuildKind.PROBE || build.isEligibleForLanding();
-        }
-        return record.state() == BuildState.RUNNING
+        return record.state() != BuildState.FINISHED
                 || record.result() == BuildResult.FAILED
                 || (record.result() == BuildResult.PASSED && build.isEligibleForLanding());
     }

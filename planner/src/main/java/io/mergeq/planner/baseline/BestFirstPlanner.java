@@ -2,11 +2,13 @@ package io.mergeq.planner.baseline;
 
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.QueueEventDispatcher;
+import io.mergeq.planner.QueueObserver;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.enumeration.PathStream;
@@ -24,10 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** Funds the likeliest paths under one fixed land probability. Only the heads that an event touches are updated. */
 public final class BestFirstPlanner implements Planner {
     private final QueueView queue;
+    private final QueueEventDispatcher dispatcher = new QueueEventDispatcher(new Observer());
     private final GreedyAllocator allocator;
     private final CandidateHeap<HeadCursor> candidates = new CandidateHeap<>();
     private final Map<ChangeId, TrackedChange> changes = new HashMap<>();
     private final Set<TrackedChange> staleChanges = new LinkedHashSet<>();
+
+    /** The changes to add, in queue order, once the whole transition has been observed. */
+    private final Set<ChangeId> arrivals = new LinkedHashSet<>();
+
+    private boolean moved;
 
     public BestFirstPlanner(QueueView queue) {
         this.queue = queue;
@@ -37,19 +45,15 @@ public final class BestFirstPlanner implements Planner {
 
     @Override
     public void observeTransition(Transition transition) {
-        for (QueueEvent event : transition.events()) {
-            if (event instanceof QueueEvent.ChangeAccepted accepted) {
-                addChange(accepted.spec().id());
-            } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-                removeChange(resolved.outcome().spec().id());
-            } else if (event instanceof QueueEvent.BuildFunded funded) {
-                markStale(funded.build().head());
-            } else if (event instanceof QueueEvent.BuildCancelRequested cancelRequested) {
-                markStale(cancelRequested.build().head());
-            } else if (event instanceof QueueEvent.BuildFinished finished) {
-                markStale(finished.build().head());
-            }
+        dispatcher.dispatchEvents(transition);
+        if (moved) {
+            moved = false;
+            List.copyOf(changes.keySet()).forEach(this::removeChange);
+            queue.getPendingChanges().forEach(change -> addChange(change.getId()));
+        } else {
+            arrivals.forEach(this::addChange);
         }
+        arrivals.clear();
     }
 
     @Override
@@ -159,6 +163,29 @@ public final class BestFirstPlanner implements Planner {
         TrackedChange(PendingChange change) {
             this.change = change;
             this.outcomes = new DependencyOutcomes<>(change, BaselineRules.LAND_PROBABILITY);
+        }
+    }
+
+    private final class Observer implements QueueObserver {
+        @Override
+        public void observeArrival(ChangeId id) {
+            arrivals.add(id);
+        }
+
+        @Override
+        public void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome) {
+            arrivals.remove(id);
+            removeChange(id);
+        }
+
+        @Override
+        public void observeMove() {
+            moved = true;
+        }
+
+        @Override
+        public void observeUpdate(ChangeId id) {
+            markStale(id);
         }
     }
 }

@@ -3,20 +3,24 @@ package io.mergeq.planner.baseline;
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.VerdictRules;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.QueueEventDispatcher;
+import io.mergeq.planner.QueueObserver;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Funds one path per change, oldest change first: the path on which every dependency lands. */
 public final class QueueOrderPlanner implements Planner {
     private final QueueView queue;
+    private final QueueEventDispatcher dispatcher = new QueueEventDispatcher(new Observer());
     private final boolean speculates;
 
     // Both are keyed by sequence.
@@ -33,19 +37,7 @@ public final class QueueOrderPlanner implements Planner {
 
     @Override
     public void observeTransition(Transition transition) {
-        for (QueueEvent event : transition.events()) {
-            if (event instanceof QueueEvent.ChangeAccepted accepted) {
-                updateChange(accepted.spec().id());
-            } else if (event instanceof QueueEvent.BuildFunded funded) {
-                updateChange(funded.build().head());
-            } else if (event instanceof QueueEvent.BuildCancelRequested request) {
-                updateChange(request.build().head());
-            } else if (event instanceof QueueEvent.BuildFinished finished) {
-                updateChange(finished.build().head());
-            } else {
-                needsFullScan = true;
-            }
-        }
+        dispatcher.dispatchEvents(transition);
     }
 
     @Override
@@ -96,5 +88,27 @@ public final class QueueOrderPlanner implements Planner {
                                 .filter(Build::isEligibleForLanding)
                                 .count()
                         < BaselineRules.REQUIRED_FAILURE_COUNT;
+    }
+
+    private final class Observer implements QueueObserver {
+        @Override
+        public void observeArrival(ChangeId id) {
+            updateChange(id);
+        }
+
+        @Override
+        public void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome) {
+            needsFullScan = true;
+        }
+
+        @Override
+        public void observeMove() {
+            needsFullScan = true;
+        }
+
+        @Override
+        public void observeUpdate(ChangeId id) {
+            updateChange(id);
+        }
     }
 }

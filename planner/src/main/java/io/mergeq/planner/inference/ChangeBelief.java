@@ -2,87 +2,88 @@ package io.mergeq.planner.inference;
 
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What the builds so far say about one change. Its values are current after {@link OutcomeModel#updateBeliefs}. */
+/** What the builds so far say about one change. */
 public final class ChangeBelief {
-    /** A partner's probability must move this far before the causes that depend on it are recomputed. */
+    /** The blame must move this far before the other groups that suspect the change are solved again. */
     private static final double PROPAGATION_THRESHOLD = 0.1;
 
-    private static final double MIN_SUSPICION = 0.005;
+    /** Two changes with up to about this many targets are expected to share only one. */
+    private static final double NARROW_TARGET_COUNT = 8;
 
-    /** A cause that could explain a failure, and the probability that it is real and harmful. */
-    private record Suspicion(Cause cause, double probability) {}
+    private static final double MIN_RESIDUAL_RISK = 0.005;
 
     final ChangeSpec spec;
-    final BitSet allTargets = new BitSet();
-    final List<Cause> causes;
+    final List<TargetEntry> entries;
+    final List<Suspicion> suspicions = new ArrayList<>(0);
 
-    /** The conflicts and prerequisites of dependents that have this change as their partner. */
-    final List<Cause> partnerCauses = new ArrayList<>();
+    // The probabilities before any build.
+    double defectPrior;
+    double intermittentPrior;
+    double flakePrior;
 
-    /** By dependency. */
-    final IdentityHashMap<ChangeBelief, SharedTargets> sharedTargets;
+    double excessFlakeRate;
+    int targetCount;
+    int untestedTargetCount;
 
-    /** For each group, the probability that a harmful cause of this change explains one of its failures. */
-    final Map<FailureGroup, Double> blameByGroup = new LinkedHashMap<>(2);
+    /** The sum of {@link #getPairWeight} over the untested partners of all entries. */
+    double untestedPairWeight;
 
-    /** The groups that have held a failed build of this head. */
-    final List<FailureGroup> ownFailureGroups = new ArrayList<>(0);
+    /** The number of entries and partners with which the change was added, as a measure of its memory. */
+    int size;
 
-    /** The possible prerequisites that no failed build has exercised. They are too unlikely to need a {@link Cause}. */
-    final List<SharedTargets> unexercisedPrerequisites;
-
-    /** The prior of each of the {@link #unexercisedPrerequisites}. */
-    double prerequisiteProbability;
-
-    /** The build of the newest {@link BuildTree} that includes this change. */
-    long latestTreeBuildId = -1;
-
-    boolean hasFailedBuild;
     long mainlineIndex = Long.MAX_VALUE;
-    double flakeProbability;
-    double repeatFlakeProbability;
 
+    /** For a discarded change, the last build that can contain it. */
+    long lastBuildId = Long.MAX_VALUE;
+
+    CauseCollector.@Nullable Visit visit;
+
+    /** Temporary storage of {@link OutcomeModel}. */
+    int sharedTargetCount;
+
+    boolean isPredecessor;
+
+    private final long index;
     private final Collection<ChangeBelief> staleBeliefs;
-    private final List<Suspicion> suspicions = new ArrayList<>(0);
-    private boolean stale;
-    private boolean resolved;
-    private double soundProbability = 1;
-    private double propagatedProbability = 1;
+    private double pairWeight;
+    private double initialPairWeight = 1;
+    private double conflictOddsPerWeight;
+    private @Nullable Suspicion mainSuspicion;
     private double blameProbability;
-    private double conflictBlameShare;
-    private double untestedDefectProbability;
-    private double untestedConflictProbability;
+    private double propagatedBlame;
+    private long cachedBuildId = -1;
+    private boolean inCachedTree;
+    private boolean stale;
+    private boolean removed;
 
-    ChangeBelief(ChangeSpec spec, int dependencyCount, Collection<ChangeBelief> staleBeliefs) {
+    ChangeBelief(ChangeSpec spec, long index, Collection<ChangeBelief> staleBeliefs) {
         this.spec = spec;
-        this.causes = new ArrayList<>(dependencyCount + 1);
-        this.unexercisedPrerequisites = new ArrayList<>(dependencyCount);
-        this.sharedTargets = new IdentityHashMap<>(dependencyCount);
+        this.index = index;
+        this.entries = new ArrayList<>(spec.targets().size());
         this.staleBeliefs = staleBeliefs;
-        allTargets.set(0, spec.targets().size());
     }
 
     public ChangeId getId() {
         return spec.id();
     }
 
+    /** Returns the number of changes that the model received earlier. Every dependency has a smaller index. */
+    public long getIndex() {
+        return index;
+    }
+
+    public int getTargetCount() {
+        return targetCount;
+    }
+
     /** Returns the probability that nothing but flakes fails a build of this change whose assumptions hold. */
     public double getSoundProbability() {
-        return soundProbability;
+        return 1 - blameProbability - getUntestedDefectProbability() - getUntestedConflictProbability();
     }
 
     /** Returns the probability that this change is unsound in a way that has already failed a build. */
@@ -90,181 +91,159 @@ public final class ChangeBelief {
         return blameProbability;
     }
 
-    /** Returns the share of {@link #getBlameProbability} that is due to conflicts with pending dependencies. */
+    /** Returns the share of {@link #getBlameProbability} that is due to conflicts with dependencies. */
     public double getConflictBlameShare() {
-        return conflictBlameShare;
+        return mainSuspicion == null ? 0 : mainSuspicion.getConflictShare();
     }
 
-    /** Returns the probability of an undiscovered cause that a probe would find. */
+    /** Returns the part of {@link #getBlameProbability} that a passed build would not rule out. */
+    public double getIntermittentProbability() {
+        return mainSuspicion == null ? 0 : mainSuspicion.intermittentBlame;
+    }
+
+    /** Returns the probability of an undiscovered defect, which a build without any dependency would find. */
     public double getUntestedDefectProbability() {
-        return untestedDefectProbability;
+        return untestedTargetCount == 0 ? 0 : (1 - blameProbability) * defectPrior * untestedTargetCount / targetCount;
     }
 
-    /** Returns the probability of an undiscovered conflict with a pending dependency. */
+    /** Returns the probability of an undiscovered conflict with a dependency. */
     public double getUntestedConflictProbability() {
-        return untestedConflictProbability;
+        return (1 - blameProbability) * conflictOddsPerWeight * Math.max(0, untestedPairWeight);
+    }
+
+    /** Returns the share of the possible conflicts that no passed build has ruled out. */
+    public double getUntestedConflictShare() {
+        return Math.max(0, untestedPairWeight) / initialPairWeight;
     }
 
     public double getFlakeProbability() {
-        return flakeProbability;
+        return Math.min(0.9, flakePrior + Math.max(0, excessFlakeRate));
     }
 
-    /** Returns the probability that a flake repeats the latest failure of this head, on the same targets. */
-    public double getRepeatFlakeProbability() {
-        return repeatFlakeProbability;
+    /** Returns the failures that blame this change most, or null if none does. */
+    public @Nullable FailureGroup findBlamingGroup() {
+        return mainSuspicion == null ? null : mainSuspicion.group;
     }
 
-    /** Returns the probability that a cause of {@code dependency} that has failed a build fails one of this head. */
-    public double getKnownExposure(ChangeBelief dependency) {
-        BitSet shared = Objects.requireNonNull(sharedTargets.get(dependency)).inDependency();
-        double exposure = 0;
-        for (Suspicion suspicion : dependency.suspicions) {
-            exposure += suspicion.probability() * suspicion.cause().getOverlap(shared);
-        }
-        return Math.min(1, exposure);
-    }
-
-    /** Returns the fraction of the targets of {@code dependency} that builds of this head exercise. */
-    public double getSharedFraction(ChangeBelief dependency) {
-        return (double) Objects.requireNonNull(sharedTargets.get(dependency))
-                        .inDependency()
-                        .cardinality()
-                / dependency.spec.targets().size();
-    }
-
-    /** Returns the joint hypotheses about the failures that blame this change most. Its co-suspects return the same list. */
-    public List<Explanation> getExplanations() {
-        return blameByGroup.isEmpty()
-                ? List.of()
-                : Collections.max(blameByGroup.entrySet(), Map.Entry.comparingByValue())
-                        .getKey()
-                        .getExplanations();
+    /** Returns a mask of the 64 joint samples of {@link #findBlamingGroup} in which this change is to blame. */
+    public long getBlamedSamples() {
+        return mainSuspicion == null ? 0 : mainSuspicion.samples;
     }
 
     /** Returns the target on which this change most likely fails, or null if the failed builds name no target. */
     public @Nullable String findBlamedTarget() {
-        Cause likeliest = suspicions.stream()
-                .max(Comparator.comparingDouble(Suspicion::probability))
-                .map(Suspicion::cause)
-                .orElse(null);
-        return likeliest == null || !likeliest.named ? null : spec.targets().get(likeliest.getFirstTargetIndex());
+        TargetState target = mainSuspicion == null ? null : mainSuspicion.group.target;
+        return target == null ? null : target.name;
     }
 
-    /** Returns the landed change that this one more likely than not conflicts with. */
-    public @Nullable ChangeId findConflictingChange() {
-        Map<ChangeId, Double> probabilities = new HashMap<>();
-        for (Cause cause : causes) {
-            if (cause.kind == Cause.Kind.CONFLICT
-                    && cause.partner.mainlineIndex != Long.MAX_VALUE
-                    && probabilities.merge(cause.partner.getId(), cause.getProbability(), Double::sum) > 0.5) {
-                return cause.partner.getId();
+    public ConflictEstimate estimateConflict() {
+        return mainSuspicion == null ? ConflictEstimate.NONE : ConflictEstimate.of(mainSuspicion);
+    }
+
+    void setTargetCount(int count) {
+        untestedTargetCount = count;
+        pairWeight = 1 / Math.max(NARROW_TARGET_COUNT, count);
+    }
+
+    /** Divides {@code probability} among the partners of all entries. */
+    void setConflictPrior(double probability) {
+        initialPairWeight = Math.max(Double.MIN_NORMAL, untestedPairWeight);
+        conflictOddsPerWeight = probability / initialPairWeight;
+    }
+
+    /** Returns a weight for a conflict on one target, whose sum over the shared targets is similar for all pairs. */
+    double getPairWeight(ChangeBelief partner) {
+        return pairWeight > partner.pairWeight ? pairWeight : partner.pairWeight;
+    }
+
+    double getConflictOdds(ChangeBelief partner) {
+        return conflictOddsPerWeight * getPairWeight(partner);
+    }
+
+    /** Like {@link BuildTree#containsChange}, but faster when it is called repeatedly with one tree. */
+    boolean isInTree(BuildTree tree) {
+        if (cachedBuildId != tree.buildId.value()) {
+            cachedBuildId = tree.buildId.value();
+            inCachedTree = tree.containsChange(this);
+        }
+        return inCachedTree;
+    }
+
+    /**
+     * Returns the factor by which the other groups raise the odds that this change causes the failures of {@code group}.
+     *
+     * @param spreadShare the share of a change's other targets that a cause of those groups is expected to break too
+     */
+    double computePriorFactor(FailureGroup group, double spreadShare) {
+        double odds = 0;
+        for (Suspicion suspicion : suspicions) {
+            odds += suspicion.group == group ? 0 : suspicion.getOwnOdds();
+        }
+        double risk = MIN_RESIDUAL_RISK + defectPrior * untestedTargetCount / targetCount;
+        return 1 + spreadShare * odds / (1 + odds) / risk;
+    }
+
+    void addSuspicion(Suspicion suspicion) {
+        if (!removed) {
+            suspicions.add(suspicion);
+        }
+    }
+
+    void removeSuspicion(Suspicion suspicion) {
+        suspicions.remove(suspicion);
+    }
+
+    /** Combines the suspicions, and returns whether the blame has moved far since this last returned true. */
+    boolean updateBlame() {
+        if (removed) {
+            return false;
+        }
+        mainSuspicion = null;
+        double odds = 0;
+        for (Suspicion suspicion : suspicions) {
+            odds += suspicion.getOwnOdds();
+            if (mainSuspicion == null || suspicion.blame > mainSuspicion.blame) {
+                mainSuspicion = suspicion;
             }
         }
-        return null;
-    }
-
-    /** Returns the indexes of the targets of this change that are among {@code targets}. */
-    BitSet selectTargets(List<String> targets) {
-        if (spec.affectsAllTargets() || targets.get(0).equals(ChangeSpec.ALL_TARGETS)) {
-            return allTargets;
-        }
-        BitSet selected = new BitSet(spec.targets().size());
-        for (String target : targets) {
-            int index = Collections.binarySearch(spec.targets(), target);
-            if (index >= 0) {
-                selected.set(index);
-            }
-        }
-        return selected.equals(allTargets) ? allTargets : selected;
-    }
-
-    void addCause(Cause cause) {
-        causes.add(cause);
-        if (cause.partner != this && !cause.partner.resolved) {
-            cause.partner.partnerCauses.add(cause);
-        }
+        blameProbability = mainSuspicion == null ? 0 : Math.max(mainSuspicion.blame, odds / (1 + odds));
         markStale();
+        boolean hasMoved = Math.abs(blameProbability - propagatedBlame) > PROPAGATION_THRESHOLD;
+        propagatedBlame = hasMoved ? blameProbability : propagatedBlame;
+        return hasMoved;
     }
 
     void markStale() {
-        if (!stale && !resolved) {
+        if (!stale) {
             stale = true;
             staleBeliefs.add(this);
         }
     }
 
-    boolean isResolved() {
-        return resolved;
-    }
-
-    /** Fixes the outcome and drops every reference to other changes. */
-    void markResolved(Verdict verdict) {
-        resolved = true;
-        soundProbability = 0;
-        if (verdict instanceof Verdict.Landed landed) {
-            soundProbability = 1;
-            mainlineIndex = landed.mainlineIndex();
-        }
-        partnerCauses.forEach(Cause::markStale);
-        causes.forEach(cause -> cause.scalePrior(0));
-        partnerCauses.clear();
-        causes.clear();
-        sharedTargets.clear();
-        unexercisedPrerequisites.clear();
-
-        suspicions.clear();
-        ownFailureGroups.clear();
-    }
-
-    void recomputeProbabilities() {
+    void markReported() {
         stale = false;
-        suspicions.clear();
-        double defectSum = 0;
-        double conflictSum = 0;
-        double suspectedSum = 0;
-        double suspectedConflictSum = 0;
-        boolean hasRuledOutCause = false;
-        for (Cause cause : causes) {
-            if (cause.getPriorProbability() == 0) {
-                hasRuledOutCause = true;
-                continue;
-            }
-            double harm = cause.getHarmProbability();
-            boolean isPendingConflict = cause.kind == Cause.Kind.CONFLICT && !cause.partner.resolved;
-            if (isPendingConflict) {
-                conflictSum += harm * cause.getPriorProbability();
-            } else {
-                defectSum += harm * cause.getPriorProbability();
-            }
-            if (!cause.memberships.isEmpty()) {
-                double probability = harm * cause.getProbability();
-                suspectedSum += probability;
-                suspectedConflictSum += isPendingConflict ? probability : 0;
-                if (probability > MIN_SUSPICION) {
-                    suspicions.add(new Suspicion(cause, probability));
-                }
-            }
-        }
-        if (hasRuledOutCause) {
-            causes.removeIf(cause -> cause.getPriorProbability() == 0);
-        }
-        // Both are upper bounds: the first counts twice a cause that two groups share, the second two real causes.
-        blameProbability = suspectedSum == 0 ? 0 : Math.min(combineGroupBlame(), suspectedSum);
-        conflictBlameShare = suspectedSum == 0 ? 0 : suspectedConflictSum / suspectedSum;
-        untestedDefectProbability = (1 - blameProbability) * defectSum;
-        untestedConflictProbability = (1 - blameProbability) * conflictSum;
-        soundProbability = (1 - blameProbability) * Math.max(0.05, 1 - defectSum - conflictSum);
-        if (Math.abs(soundProbability - propagatedProbability) > PROPAGATION_THRESHOLD) {
-            propagatedProbability = soundProbability;
-            partnerCauses.forEach(Cause::markStale);
-        }
     }
 
-    private double combineGroupBlame() {
-        double unblamed = 1;
-        for (double blame : blameByGroup.values()) {
-            unblamed *= 1 - blame;
-        }
-        return 1 - unblamed;
+    boolean isRemoved() {
+        return removed;
+    }
+
+    boolean isLanded() {
+        return mainlineIndex != Long.MAX_VALUE;
+    }
+
+    /** Returns whether the change has left the queue without landing. */
+    boolean isDiscarded() {
+        return removed && !isLanded();
+    }
+
+    /** Drops every reference to other changes. */
+    void markRemoved() {
+        removed = true;
+        blameProbability = 0;
+        untestedTargetCount = 0;
+        mainSuspicion = null;
+        entries.clear();
+        suspicions.clear();
     }
 }

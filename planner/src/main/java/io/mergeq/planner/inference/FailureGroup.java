@@ -1,158 +1,176 @@
 package io.mergeq.planner.inference;
 
+import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.prior.FailurePriors;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Up to 64 failed builds that probably share a cause, and every cause that would explain one of them. Inference is exact
- * within a group. Groups influence each other through the likelihood ratios of the causes that they share.
- */
-final class FailureGroup {
-    /** The link between a cause and a group. */
-    static final class Membership {
-        final FailureGroup group;
-        final Cause cause;
+/** Up to 64 failed builds that name the same target, or that name none and probably share a cause. */
+public final class FailureGroup {
+    /** A change that is less likely to explain a failure is not recorded as a suspect. */
+    private static final double MIN_INVOLVEMENT = 5e-4;
 
-        /** The failures of the group that the cause would explain. */
-        long failureMask;
-
-        /** The factor by which the group's failures multiply the odds of the cause. */
-        double likelihoodRatio = 1;
-
-        private Membership(FailureGroup group, Cause cause) {
-            this.group = group;
-            this.cause = cause;
-        }
-    }
-
-    final List<Membership> memberships = new ArrayList<>();
-
-    /** For each failure, its probability if none of the group's causes is real. */
-    final double[] leakProbabilities = new double[Long.SIZE];
-
-    long failureMask;
-
-    private final @Nullable ChangeBelief[] failureHeads = new ChangeBelief[Long.SIZE];
-    private final Collection<FailureGroup> staleGroups;
-    private Collection<ChangeBelief> blamedChanges = List.of();
-    private boolean stale;
-    private Supplier<List<Explanation>> explanationSource = List::of;
-    private @Nullable List<Explanation> explanations;
-
-    FailureGroup(Collection<FailureGroup> staleGroups) {
-        this.staleGroups = staleGroups;
-    }
-
-    List<Explanation> getExplanations() {
-        if (explanations == null) {
-            explanations = explanationSource.get();
-        }
-        return explanations;
-    }
-
-    boolean isFull() {
-        return failureMask == -1;
-    }
-
-    void addFailure(ChangeBelief head, double flakeProbability, List<Cause> causes) {
-        int index = Long.numberOfTrailingZeros(~failureMask);
-        failureMask |= 1L << index;
-        leakProbabilities[index] = flakeProbability;
-        failureHeads[index] = head;
-        head.ownFailureGroups.add(this);
-        causes.forEach(cause -> addCause(cause, 1L << index));
-    }
-
-    /** Records that {@code cause} would explain the failures in {@code explainedMask}. */
-    void addCause(Cause cause, long explainedMask) {
-        markStale();
-        for (Membership membership : cause.memberships) {
-            if (membership.group == this) {
-                membership.failureMask |= explainedMask;
-                return;
-            }
-        }
-        Membership membership = new Membership(this, cause);
-        membership.failureMask = explainedMask;
-        memberships.add(membership);
-        if (cause.memberships.isEmpty()) {
-            cause.memberships = new ArrayList<>(2);
-        }
-        cause.memberships.add(membership);
-    }
+    private static final int MAX_PASS_COUNT = 256;
 
     /**
-     * Prepares for the removal of the causes of {@code change}. Its own failures, and those that it probably explains,
-     * say nothing about other changes and are dropped. For the rest, its causes become part of the leak probability.
+     * One failed build.
+     *
+     * @param targets the targets of which at least one failed
+     * @param flakeProbability the probability of this failure if no change causes it
      */
-    void removeChange(ChangeBelief change) {
-        List<Membership> owned = memberships.stream()
-                .filter(membership -> membership.cause.owner == change)
-                .toList();
-        for (long remaining = failureMask; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            double explainedProbability = 0;
-            for (Membership membership : owned) {
-                if ((membership.failureMask >>> index & 1) != 0) {
-                    explainedProbability += membership.cause.getProbability();
-                    leakProbabilities[index] += membership.cause.getPriorProbability();
+    record Failure(BuildTree tree, List<TargetState> targets, double flakeProbability) {}
+
+    /** The target that the failures name. */
+    final @Nullable TargetState target;
+
+    /** Bit i of a failure mask stands for element i, as of the latest {@link #solveGroup}. */
+    final List<Failure> failures = new ArrayList<>(2);
+
+    /** The entries of suspects that have left the queue without landing. They may still explain failures. */
+    final List<TargetEntry> discardedEntries = new ArrayList<>(0);
+
+    /** The work of the latest {@link #solveGroup}. */
+    long workCount;
+
+    /** Whether builds or verdicts, not only other groups, have affected the group since it was solved. */
+    boolean hasNewEvidence;
+
+    private final List<Failure> addedFailures = new ArrayList<>(1);
+    private final LongArrayList passFundingTimesMs = new LongArrayList();
+    private List<Suspicion> suspicions = List.of();
+    private long removedFailures;
+
+    FailureGroup(@Nullable TargetState target) {
+        this.target = target;
+    }
+
+    void addFailure(Failure failure) {
+        // A coordinator that is not the leader seldom solves its groups.
+        if (addedFailures.size() < 4 * Long.SIZE) {
+            addedFailures.add(failure);
+        }
+    }
+
+    /** Returns whether a suspect's blame depends on whether another change lands. */
+    boolean hasLikelyConflict() {
+        return suspicions.stream()
+                .anyMatch(suspicion -> suspicion.involvement - suspicion.blame + suspicion.conflictBlame > 0.1);
+    }
+
+    boolean hasUnsolvedFailures() {
+        return !addedFailures.isEmpty();
+    }
+
+    void removeFailures(long failureMask) {
+        removedFailures |= failureMask;
+    }
+
+    /** Removes the failures whose build {@code filter} selects, and returns whether there was one. */
+    boolean removeFailures(Predicate<BuildTree> filter) {
+        long mask = 0;
+        for (int index = 0; index < failures.size(); index++) {
+            mask |= filter.test(failures.get(index).tree()) ? 1L << index : 0;
+        }
+        removeFailures(mask);
+        return addedFailures.removeIf(failure -> filter.test(failure.tree())) || mask != 0;
+    }
+
+    void addPass(BuildTree tree) {
+        if (passFundingTimesMs.size() == MAX_PASS_COUNT) {
+            passFundingTimesMs.removeLong(0);
+        }
+        passFundingTimesMs.add(tree.fundedAtMs);
+    }
+
+    /** Returns the number of passes of the target that were funded no earlier than the first failure. */
+    int countConcurrentPasses() {
+        long startMs = Long.MAX_VALUE;
+        for (Failure failure : failures) {
+            startMs = Math.min(startMs, failure.tree().fundedAtMs);
+        }
+        int count = 0;
+        for (int index = 0; index < passFundingTimesMs.size(); index++) {
+            count += passFundingTimesMs.getLong(index) >= startMs ? 1 : 0;
+        }
+        return count;
+    }
+
+    boolean hasSeveralHeads() {
+        return failures.get(0).tree().head != failures.get(failures.size() - 1).tree().head;
+    }
+
+    double getMeanFlakeProbability() {
+        double sum = 0;
+        for (Failure failure : failures) {
+            sum += failure.flakeProbability();
+        }
+        return sum / failures.size();
+    }
+
+    /** Recomputes the suspicions, and passes each change whose blame has moved far to {@code movedChanges}. */
+    void solveGroup(FailurePriors priors, PlannerParameters parameters, Consumer<ChangeBelief> movedChanges) {
+        updateFailures();
+        List<Suspicion> previous = suspicions;
+        suspicions = List.of();
+        workCount = 1;
+        double excessFlakeRate = 0;
+        if (!failures.isEmpty()) {
+            CauseCollector collector = new CauseCollector(this, priors, parameters);
+            GroupSampler sampler = new GroupSampler(this, collector.getCauses(), parameters.flakyTargetShare());
+            suspicions = collector.getSuspicions();
+            suspicions.removeIf(suspicion -> suspicion.involvement < MIN_INVOLVEMENT);
+            workCount += collector.getWorkCount() + sampler.getWorkCount();
+            excessFlakeRate = sampler.getMeanExcessFlakeRate();
+        }
+        if (target != null) {
+            target.setExcessFlakeRate(excessFlakeRate);
+        }
+        previous.forEach(suspicion -> suspicion.change.removeSuspicion(suspicion));
+        suspicions.forEach(suspicion -> suspicion.change.addSuspicion(suspicion));
+        for (List<Suspicion> affected : List.of(previous, suspicions)) {
+            for (Suspicion suspicion : affected) {
+                if (suspicion.change.updateBlame()) {
+                    movedChanges.accept(suspicion.change);
                 }
             }
-            if (failureHeads[index] == change || explainedProbability > 0.3) {
-                failureHeads[index] = null;
-                failureMask &= ~(1L << index);
+        }
+    }
+
+    private void updateFailures() {
+        int excessCount = failures.size() - Long.bitCount(removedFailures) + addedFailures.size() - Long.SIZE;
+        for (; excessCount > 0; excessCount--) {
+            removedFailures |= findRedundantFailure();
+        }
+        for (int index = failures.size() - 1; index >= 0; index--) {
+            if ((removedFailures >>> index & 1) != 0) {
+                failures.remove(index);
             }
         }
-        memberships.forEach(membership -> membership.failureMask &= failureMask);
-        markStale();
+        removedFailures = 0;
+        failures.addAll(addedFailures);
+        addedFailures.clear();
+        // The failures of earlier heads have fewer possible causes, so they say most. Those of resolved heads say
+        // least.
+        failures.sort(
+                Comparator.comparing((Failure failure) -> failure.tree().head.isRemoved())
+                        .thenComparingLong(failure -> failure.tree().head.getIndex()));
+        failures.subList(Math.min(Long.SIZE, failures.size()), failures.size()).clear();
     }
 
-    void markStale() {
-        if (!stale) {
-            stale = true;
-            staleGroups.add(this);
-        }
-    }
-
-    /** Recomputes the likelihood ratios and blame. If {@code propagates}, groups that share a cause become stale. */
-    void solveGroup(boolean propagates) {
-        stale = false;
-        memberships.removeIf(FailureGroup::detachIfObsolete);
-        for (ChangeBelief change : blamedChanges) {
-            change.blameByGroup.remove(this);
-            change.markStale();
-        }
-        GroupSolver solver = new GroupSolver(this);
-        solver.forEachLikelihoodRatio((membership, ratio) -> updateLikelihoodRatio(membership, ratio, propagates));
-        Map<ChangeBelief, Double> blame = solver.getBlameProbabilities();
-        blame.forEach((change, probability) -> {
-            change.blameByGroup.put(this, probability);
-            change.markStale();
-        });
-        blamedChanges = blame.keySet();
-        explanationSource = solver::computeExplanations;
-        explanations = null;
-    }
-
-    private static boolean detachIfObsolete(Membership membership) {
-        Cause cause = membership.cause;
-        return (membership.failureMask == 0 || cause.getPriorProbability() == 0)
-                && cause.memberships.remove(membership);
-    }
-
-    private static void updateLikelihoodRatio(Membership membership, double ratio, boolean propagates) {
-        double factor = ratio / membership.likelihoodRatio;
-        membership.likelihoodRatio = ratio;
-        if (propagates && (factor > 1.3 || factor < 1 / 1.3)) {
-            for (Membership other : membership.cause.memberships) {
-                if (other != membership) {
-                    other.group.markStale();
-                }
+    /** Returns the mask of the last failure of the likely cause that explains most, or 0 if none explains many. */
+    private long findRedundantFailure() {
+        long largest = 0;
+        for (Suspicion suspicion : suspicions) {
+            long explained = suspicion.explainedFailures & ~removedFailures;
+            if (suspicion.samples != 0 && Long.bitCount(explained) > Long.bitCount(largest)) {
+                largest = explained;
             }
         }
+        return Long.bitCount(largest) > 4 ? Long.highestOneBit(largest) : 0;
     }
 }

@@ -1,302 +1,333 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Bayesian model of which pending changes are sound.
  *
- * <p>Every change has hidden {@link Cause}s. A passed build rules out each cause that it exercised, for every change in
- * its tree, even if its path is later refuted. A failed build is explained by one of the causes that it exercised, or by
- * a flake. Updates touch only the changes in the build's tree and the failures that they could explain.
+ * <p>On each of its targets, a change may have a hidden {@link Cause}. A passed build rules out each cause that it
+ * exercised, for every change in its tree, even if its path is later refuted. A failed build joins a
+ * {@link FailureGroup}, whose posterior says which remaining cause, or a flake, explains it.
+ *
+ * <p>Each build result adds a fixed amount of work credit, and a large group is solved only while there is credit or at
+ * {@link #refreshGroups}. So the work per build does not depend on how many builds fail on one target.
  */
 public final class OutcomeModel {
-    /** The prior of a defect that earlier passes ruled out, so that repeated failures can outweigh those passes. */
-    private static final double CONTRADICTED_DEFECT_PROBABILITY = 2e-5;
+    private static final long CREDIT_PER_RESULT = 20_000;
+    private static final long MAX_CREDIT = 100 * CREDIT_PER_RESULT;
 
-    /** Conflicts and prerequisites are modelled for this many of the newest dependencies, which bounds the work. */
-    private static final int MAX_PARTNER_COUNT = 400;
+    /** Keeps the product of 64 flake probabilities in the range of a double. */
+    private static final double MIN_FLAKE_PROBABILITY = 3e-5;
 
-    /** Groups that share causes update each other for at most this many passes per round. */
-    private static final int MAX_PROPAGATION_PASSES = 3;
+    /** A change that leaves the queue takes with it the failures that it explains with this probability. */
+    private static final double MIN_EXPLAINING_PROBABILITY = 0.9;
 
-    /** Groups and beliefs update each other and can oscillate, so an update would never complete without this limit. */
-    private static final int MAX_SOLVES_WITHOUT_EVIDENCE = 50;
-
-    // A conflict takes two changes, so its prior mixes the mean defect probability with the change's own.
-    private static final double CONFLICT_MEAN_WEIGHT = 0.48;
-    private static final double CONFLICT_OWN_WEIGHT = 0.37;
-
-    /** A failed build might have named another broken target of its head instead, so those become this much less likely. */
-    private static final double UNNAMED_TARGET_FACTOR = 0.75;
-
-    /** The share of flakes that repeat on the same target, however many targets the head has. */
-    private static final double REPEATED_FLAKE_SHARE = 0.04;
-
-    /** A failure joins a group whose causes hold at least this share of the probability of its own causes. */
+    /** A failure that names no target joins a group whose suspects have at least this share of its risk. */
     private static final double MIN_GROUP_SHARE = 0.1;
 
     private final FailurePriors priors;
-    private final SequenceIndex sequenceIndex;
-    private final Map<ChangeId, ChangeBelief> beliefs = new HashMap<>();
-    private final TargetIndex targetIndex = new TargetIndex();
-    private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
-    private final Deque<FailureGroup> staleGroups = new ArrayDeque<>();
-    private int solveCountSinceEvidence;
+    private final PlannerParameters parameters;
+    private final TargetIndex targets = new TargetIndex();
+    private final Set<FailureGroup> groups = new LinkedHashSet<>();
+    private final Set<FailureGroup> dueGroups = new LinkedHashSet<>();
 
-    public OutcomeModel(FailurePriors priors, SequenceIndex sequenceIndex) {
-        this.sequenceIndex = sequenceIndex;
+    /** The outdated groups that wait for credit. */
+    private final Set<FailureGroup> deferredGroups = new LinkedHashSet<>();
+
+    private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
+    private long addedCount;
+    private long size;
+    private long credit = MAX_CREDIT;
+    private long workCount;
+
+    /**
+     * One dependency of a change.
+     *
+     * @param isPredecessor whether it directly precedes that change on some target
+     */
+    public record Dependency(ChangeBelief change, int sharedTargetCount, boolean isPredecessor) {}
+
+    public OutcomeModel(FailurePriors priors, PlannerParameters parameters) {
         this.priors = priors;
+        this.parameters = parameters;
     }
 
-    /** Adds {@code change}, after all of its dependencies. */
-    public ChangeBelief addChange(PendingChange change) {
-        ChangeSpec spec = change.getSpec();
-        ChangeBelief belief = new ChangeBelief(spec, change.getDependencies().size(), staleBeliefs);
-        beliefs.put(spec.id(), belief);
-        targetIndex.addChange(belief);
-        belief.flakeProbability = priors.getFlakeProbability(spec);
-        belief.repeatFlakeProbability = belief.flakeProbability;
-        List<PendingChange> dependencies = change.getDependencies();
-        int partnerCount = Math.min(MAX_PARTNER_COUNT, dependencies.size());
-        double defectProbability = priors.getDefectProbability(spec);
-        double conflictProbability = partnerCount == 0
+    /** Adds the change {@code spec}, after all of its dependencies. */
+    public ChangeBelief addChange(ChangeSpec spec) {
+        ChangeBelief belief = new ChangeBelief(spec, addedCount++, staleBeliefs);
+        targets.addChange(belief);
+        double risk = priors.getDefectProbability(spec);
+        // A conflict takes two changes, so its prior mixes the mean risk with the change's own.
+        double conflictRisk = belief.untestedPairWeight == 0
                 ? 0
-                : priors.getConflictShare()
-                        * (CONFLICT_MEAN_WEIGHT * priors.getMeanDefectProbability()
-                                + CONFLICT_OWN_WEIGHT * defectProbability);
-        belief.addCause(new Cause(
-                belief,
-                Cause.Kind.DEFECT,
-                belief,
-                belief.allTargets,
-                Math.max(defectProbability / 3, defectProbability - conflictProbability)));
-        for (int index = 0; index < dependencies.size(); index++) {
-            ChangeBelief dependency =
-                    Objects.requireNonNull(beliefs.get(dependencies.get(index).getId()));
-            SharedTargets shared = belief.sharedTargets.get(dependency);
-            if (shared == null) {
-                // One of the two affects every target.
-                shared = new SharedTargets(dependency, dependency.allTargets, belief.allTargets);
-                belief.sharedTargets.put(dependency, shared);
-            }
-            if (index >= dependencies.size() - partnerCount) {
-                belief.addCause(new Cause(
-                        belief,
-                        Cause.Kind.CONFLICT,
-                        dependency,
-                        shared.inDependent(),
-                        conflictProbability / partnerCount));
-                belief.unexercisedPrerequisites.add(shared);
-            }
-        }
-        belief.prerequisiteProbability = priors.getPrerequisiteProbability() / Math.max(1, partnerCount);
+                : parameters.conflictPriorWeight()
+                        * priors.getConflictShare()
+                        * (priors.getMeanDefectProbability() + risk)
+                        / 2;
+        belief.setConflictPrior(conflictRisk);
+        belief.defectPrior = Math.max(risk / 3, risk - conflictRisk);
+        belief.intermittentPrior =
+                parameters.intermittentPrior() + parameters.intermittentGain() * priors.getIntermittentProbability();
+        belief.flakePrior = priors.getFlakeProbability(spec);
+        belief.entries.forEach(entry -> belief.size += 1 + entry.untestedPartners.length);
+        size += belief.size;
+        workCount += belief.size;
         return belief;
     }
 
-    public void removeChange(ChangeOutcome outcome) {
-        solveCountSinceEvidence = 0;
-        ChangeBelief belief = beliefs.remove(outcome.spec().id());
-        if (belief == null) {
-            return;
-        }
-        if (!outcome.isLanded()) {
-            solveStaleGroups();
-        }
-        Set<FailureGroup> groups = new LinkedHashSet<>(belief.ownFailureGroups);
-        belief.causes.forEach(cause -> cause.memberships.forEach(membership -> groups.add(membership.group)));
-        groups.forEach(group -> group.removeChange(belief));
-        targetIndex.removeChange(belief);
-        belief.markResolved(outcome.verdict());
-    }
-
-    public void observePass(BuildSpec build) {
-        solveCountSinceEvidence = 0;
-        ChangeBelief head = beliefs.get(build.head());
-        if (head == null) {
-            return;
-        }
-        BuildTree tree = createTree(build);
-        head.unexercisedPrerequisites.removeIf(shared -> !tree.containsChange(shared.dependency()));
-        forEachChangeInTree(head, tree, (change, exercisedTargets) -> {
-            for (Cause cause : change.causes) {
-                if (cause.isActiveIn(tree)) {
-                    cause.clearTargets(exercisedTargets);
+    /** Returns the dependencies of {@code change}, which must be the change that was added last, newest first. */
+    public List<Dependency> findDependencies(ChangeBelief change) {
+        List<ChangeBelief> dependencies = new ArrayList<>();
+        for (TargetEntry entry : change.entries) {
+            List<TargetEntry> entries = entry.target.entries;
+            workCount += entries.size();
+            for (int index = entries.size() - 2; index >= 0; index--) {
+                ChangeBelief dependency = entries.get(index).change;
+                dependency.isPredecessor |= index == entries.size() - 2;
+                if (dependency.sharedTargetCount++ == 0) {
+                    dependencies.add(dependency);
                 }
             }
-        });
+        }
+        dependencies.sort((left, right) -> Long.compare(right.getIndex(), left.getIndex()));
+        List<Dependency> result = new ArrayList<>(dependencies.size());
+        for (ChangeBelief dependency : dependencies) {
+            result.add(new Dependency(dependency, dependency.sharedTargetCount, dependency.isPredecessor));
+            dependency.sharedTargetCount = 0;
+            dependency.isPredecessor = false;
+        }
+        return result;
+    }
+
+    /** Returns the greatest number of modelled changes on any one target of {@code spec}. */
+    public int getMaxDepth(ChangeSpec spec) {
+        return targets.getMaxDepth(spec);
+    }
+
+    /** Returns a measure of the model's memory: the number of entries and partners that its changes started with. */
+    public long getSize() {
+        return size;
+    }
+
+    /** Returns the number of elementary steps taken so far. */
+    public long getWorkCount() {
+        return workCount;
+    }
+
+    public void removeLandedChange(ChangeBelief change, long mainlineIndex) {
+        change.mainlineIndex = mainlineIndex;
+        removeChange(change);
+    }
+
+    /** Removes a change that has failed, was cancelled or is held, after build {@code lastBuildId} was funded. */
+    public void discardChange(ChangeBelief change, long lastBuildId) {
+        change.lastBuildId = lastBuildId;
+        for (Set<FailureGroup> outdated : List.of(dueGroups, deferredGroups)) {
+            outdated.stream().filter(FailureGroup::hasUnsolvedFailures).toList().forEach(this::solveGroup);
+        }
+        for (Suspicion suspicion : change.suspicions) {
+            FailureGroup group = suspicion.group;
+            if (suspicion.bestCauseWeight > MIN_EXPLAINING_PROBABILITY) {
+                group.removeFailures(suspicion.explainedFailures);
+            }
+            change.entries.stream()
+                    .filter(entry -> group.target == null || entry.target == group.target)
+                    .forEach(group.discardedEntries::add);
+        }
+        removeChange(change);
+    }
+
+    public void observePass(BuildTree tree) {
+        addCredit();
+        List<ChangeBelief> suspects = new ArrayList<>();
+        for (TargetEntry headEntry : tree.head.entries) {
+            TargetState target = headEntry.target;
+            for (TargetEntry entry : target.entries) {
+                if (entry.change.getIndex() > tree.head.getIndex()) {
+                    break;
+                }
+                workCount++;
+                if (entry.change.isInTree(tree)) {
+                    workCount += entry.untestedPartners.length;
+                    entry.observePass(tree);
+                    if (!entry.change.suspicions.isEmpty() && entry.change.sharedTargetCount++ == 0) {
+                        suspects.add(entry.change);
+                    }
+                }
+            }
+            if (target.group != null) {
+                target.group.addPass(tree);
+            }
+        }
+        for (ChangeBelief suspect : suspects) {
+            suspect.sharedTargetCount = 0;
+            for (Suspicion suspicion : suspect.suspicions) {
+                TargetState target = suspicion.group.target;
+                if (target == null || tree.head.spec.affectsTarget(target.name)) {
+                    observeEvidence(suspicion.group);
+                }
+            }
+        }
     }
 
     /** Adds a failed build, every included change of which is pending or landed. */
-    public void observeFailure(BuildSpec build, List<String> failedTargets) {
-        solveCountSinceEvidence = 0;
-        ChangeBelief head = beliefs.get(build.head());
-        if (head == null) {
-            return;
+    public void observeFailure(BuildTree tree, List<String> failedTargets, double flakeFactor) {
+        addCredit();
+        ChangeBelief head = tree.head;
+        head.flakePrior = priors.getFlakeProbability(head.spec);
+        // Of several failed targets, the one with the fewest changes has the fewest suspects.
+        TargetState named = failedTargets.stream()
+                .filter(name -> head.spec.affectsTarget(name) && !name.equals(ChangeSpec.ALL_TARGETS))
+                .map(targets::getOrCreateTarget)
+                .min(Comparator.comparing((TargetState target) -> target.group == null)
+                        .thenComparingInt(target -> target.entries.size()))
+                .orElse(null);
+        FailureGroup group = named == null ? findLikeliestGroup(tree) : named.group;
+        if (group == null) {
+            group = new FailureGroup(named);
+            groups.add(group);
         }
-        solveStaleGroups();
-        List<String> blamedTargets = FailurePriors.getBlamedTargets(head.spec, failedTargets);
-        boolean blamesAllTargets = blamedTargets.size() == head.spec.targets().size();
-        BuildTree tree = createTree(build);
-        List<Cause> candidates = new ArrayList<>();
-        restoreDefectCause(head, head.selectTargets(blamedTargets));
-        forEachChangeInTree(
-                head,
-                tree,
-                (change, exercisedTargets) -> collectCandidates(
-                        change,
-                        blamesAllTargets ? exercisedTargets : change.selectTargets(blamedTargets),
-                        tree,
-                        candidates));
-        if (failedTargets.stream().anyMatch(head.spec::listsTarget)) {
-            candidates.forEach(cause -> cause.named = true);
+        List<TargetState> suspected =
+                head.entries.stream().map(entry -> entry.target).toList();
+        double flakeProbability = head.flakePrior;
+        if (named != null) {
+            named.group = group;
+            suspected = List.of(named);
+            flakeProbability = head.spec.affectsAllTargets()
+                    ? head.flakePrior / head.entries.size()
+                    : priors.getFlakeProbability(head.spec, List.of(named.name));
         }
-        if (!head.hasFailedBuild) {
-            head.hasFailedBuild = true;
-            head.causes.stream()
-                    .filter(cause -> cause.isActiveIn(tree) && !candidates.contains(cause))
-                    .forEach(cause -> cause.scalePrior(UNNAMED_TARGET_FACTOR));
-        }
-        head.flakeProbability = priors.getFlakeProbability(head.spec);
-        double flakeProbability = priors.getFlakeProbability(head.spec, blamedTargets);
-        double repeatProbability = flakeProbability + REPEATED_FLAKE_SHARE * head.flakeProbability;
-        FailureGroup group = chooseGroup(candidates, flakeProbability);
-        head.repeatFlakeProbability = repeatProbability;
-        group.addFailure(head, group.failureMask == 0 ? flakeProbability : repeatProbability, candidates);
+        group.addFailure(new FailureGroup.Failure(
+                tree, suspected, Math.max(MIN_FLAKE_PROBABILITY, flakeProbability * flakeFactor)));
+        observeEvidence(group);
     }
 
-    /** Brings every belief up to date, and passes each recomputed one to {@code listener}. */
-    public void updateBeliefs(Consumer<ChangeBelief> listener) {
-        continueUpdate(Long.MAX_VALUE, listener);
+    /** Removes the failures of the builds of {@code head} that {@code filter} selects, because no change caused them. */
+    public void discardFailures(ChangeBelief head, Predicate<BuildId> filter) {
+        removeFailures(tree -> tree.head == head && filter.test(tree.buildId));
     }
 
-    /** Does the work of {@link #updateBeliefs} for about {@code causeCount} causes, and returns whether it is complete. */
-    public boolean continueUpdate(long causeCount, Consumer<ChangeBelief> listener) {
-        if (!staleGroups.isEmpty() && solveCountSinceEvidence < MAX_SOLVES_WITHOUT_EVIDENCE) {
-            solveCountSinceEvidence++;
-            solveStaleGroups();
+    /** Makes the groups due that may be outdated, and removes the failures of resolved heads funded before {@code expiryMs}. */
+    public void refreshGroups(long expiryMs) {
+        removeFailures(tree -> tree.head.isRemoved() && tree.fundedAtMs < expiryMs);
+        groups.stream().filter(FailureGroup::hasLikelyConflict).forEach(dueGroups::add);
+        dueGroups.addAll(deferredGroups);
+        deferredGroups.clear();
+    }
+
+    /** Solves one outdated group, and returns false if none is due. */
+    public boolean solveNextGroup() {
+        Set<FailureGroup> source = dueGroups.isEmpty() && credit > 0 ? deferredGroups : dueGroups;
+        if (source.isEmpty()) {
+            return false;
         }
-        for (long remaining = causeCount; remaining > 0 && !staleBeliefs.isEmpty(); ) {
-            ChangeBelief belief = staleBeliefs.remove();
-            if (!belief.isResolved()) {
-                remaining -= 1 + belief.causes.size();
-                belief.recomputeProbabilities();
-                listener.accept(belief);
+        solveGroup(source.iterator().next());
+        return true;
+    }
+
+    /** Returns a pending change whose probabilities have changed since it was last returned, or null. */
+    public @Nullable ChangeBelief pollUpdatedBelief() {
+        for (ChangeBelief belief = staleBeliefs.poll(); belief != null; belief = staleBeliefs.poll()) {
+            belief.markReported();
+            if (!belief.isRemoved()) {
+                return belief;
             }
         }
-        return staleBeliefs.isEmpty();
+        return null;
     }
 
-    private void solveStaleGroups() {
-        for (int pass = 1; !staleGroups.isEmpty(); pass++) {
-            for (int count = staleGroups.size(); count > 0; count--) {
-                staleGroups.remove().solveGroup(pass < MAX_PROPAGATION_PASSES);
+    private void removeChange(ChangeBelief change) {
+        change.suspicions.forEach(suspicion -> observeEvidence(suspicion.group));
+        targets.removeChange(change);
+        size -= change.size;
+        change.markRemoved();
+    }
+
+    private void removeFailures(Predicate<BuildTree> filter) {
+        for (FailureGroup group : groups) {
+            workCount += group.failures.size();
+            if (group.removeFailures(filter)) {
+                observeEvidence(group);
             }
         }
     }
 
-    private BuildTree createTree(BuildSpec build) {
-        List<ChangeBelief> dependencies = new ArrayList<>(build.assumesLanded().size());
-        Set<ChangeId> resolvedIds = new HashSet<>();
-        for (ChangeId id : build.assumesLanded().listIds(sequenceIndex)) {
-            ChangeBelief dependency = beliefs.get(id);
-            if (dependency != null) {
-                dependencies.add(dependency);
-            } else {
-                resolvedIds.add(id);
-            }
-        }
-        return new BuildTree(build, dependencies, resolvedIds);
+    private void addCredit() {
+        credit = Math.min(MAX_CREDIT, credit + CREDIT_PER_RESULT);
     }
 
-    /** Passes each pending change in the build's tree, with the indexes of its targets that the build exercised. */
-    private static void forEachChangeInTree(
-            ChangeBelief head, BuildTree tree, BiConsumer<ChangeBelief, BitSet> consumer) {
-        for (ChangeBelief dependency : tree.dependencies()) {
-            SharedTargets shared = head.sharedTargets.get(dependency);
-            if (shared != null) {
-                consumer.accept(dependency, shared.inDependency());
-            }
-        }
-        consumer.accept(head, head.allTargets);
+    private void observeEvidence(FailureGroup group) {
+        group.hasNewEvidence = true;
+        scheduleGroup(group);
     }
 
-    private static void restoreDefectCause(ChangeBelief head, BitSet failedTargets) {
-        for (Cause cause : head.causes) {
-            if (cause.kind == Cause.Kind.DEFECT
-                    && cause.getPriorProbability() > 0
-                    && cause.getOverlap(failedTargets) > 0) {
-                return;
-            }
-        }
-        head.addCause(new Cause(head, Cause.Kind.DEFECT, head, failedTargets, CONTRADICTED_DEFECT_PROBABILITY));
+    private void scheduleGroup(FailureGroup group) {
+        (group.workCount > CREDIT_PER_RESULT ? deferredGroups : dueGroups).add(group);
     }
 
-    private static void collectCandidates(
-            ChangeBelief change, BitSet failedTargets, BuildTree tree, List<Cause> candidates) {
-        change.unexercisedPrerequisites.removeIf(shared -> {
-            boolean isExercised =
-                    shared.inDependent().intersects(failedTargets) && !tree.containsChange(shared.dependency());
-            if (isExercised) {
-                change.addCause(new Cause(
-                        change,
-                        Cause.Kind.PREREQUISITE,
-                        shared.dependency(),
-                        shared.inDependent(),
-                        change.prerequisiteProbability));
+    private void solveGroup(FailureGroup group) {
+        dueGroups.remove(group);
+        deferredGroups.remove(group);
+        // Only new evidence propagates to other groups, so groups cannot update each other without end.
+        boolean propagates = group.hasNewEvidence;
+        group.hasNewEvidence = false;
+        group.solveGroup(priors, parameters, change -> {
+            if (propagates) {
+                change.suspicions.forEach(suspicion -> scheduleGroup(suspicion.group));
             }
-            return isExercised;
         });
-        for (int index = change.causes.size() - 1; index >= 0; index--) {
-            Cause cause = change.causes.get(index);
-            if (cause.getPriorProbability() > 0 && cause.getOverlap(failedTargets) > 0 && cause.isActiveIn(tree)) {
-                Cause remainder = cause.splitOffOutside(failedTargets);
-                if (remainder != null) {
-                    change.addCause(remainder);
-                }
-                candidates.add(cause);
-            }
+        workCount += group.workCount;
+        credit = Math.max(-MAX_CREDIT, credit - group.workCount);
+        if (group.failures.isEmpty() && groups.remove(group) && group.target != null) {
+            group.target.group = null;
+            targets.removeIfUnused(group.target);
         }
     }
 
-    /** Returns the group that most likely shares the cause of a failure with these {@code candidates}, or a new one. */
-    private FailureGroup chooseGroup(List<Cause> candidates, double flakeProbability) {
-        Map<FailureGroup, Double> sharedProbabilities = new LinkedHashMap<>();
-        double totalProbability = flakeProbability;
-        for (Cause cause : candidates) {
-            double probability = cause.getProbability();
-            totalProbability += probability;
-            for (FailureGroup.Membership membership : cause.memberships) {
-                if (!membership.group.isFull()) {
-                    sharedProbabilities.merge(
-                            membership.group, probability * (1 - 1 / membership.likelihoodRatio), Double::sum);
+    /** Returns the group whose suspects most likely caused a failure that names no target, or null. */
+    private @Nullable FailureGroup findLikeliestGroup(BuildTree tree) {
+        dueGroups.stream().filter(FailureGroup::hasUnsolvedFailures).toList().forEach(this::solveGroup);
+        Map<FailureGroup, Double> risks = new LinkedHashMap<>();
+        double totalRisk = tree.head.flakePrior;
+        List<ChangeBelief> changes = new ArrayList<>();
+        for (TargetEntry headEntry : tree.head.entries) {
+            workCount += headEntry.target.entries.size();
+            for (TargetEntry entry : headEntry.target.entries) {
+                boolean untested = entry.passCount == 0 || entry.untestedPartners.length > 0 || entry == headEntry;
+                if (untested && entry.change.isInTree(tree) && entry.change.sharedTargetCount++ == 0) {
+                    changes.add(entry.change);
                 }
             }
         }
-        double threshold = MIN_GROUP_SHARE * totalProbability;
-        return sharedProbabilities.entrySet().stream()
-                .filter(entry -> entry.getValue() > threshold)
+        for (ChangeBelief change : changes) {
+            double share = Math.min(1, (double) change.sharedTargetCount / Math.max(1, change.untestedTargetCount));
+            change.sharedTargetCount = 0;
+            totalRisk += share * (1 - change.getSoundProbability());
+            for (Suspicion suspicion : change.suspicions) {
+                if (suspicion.group.target == null) {
+                    risks.merge(suspicion.group, share * suspicion.blame, Double::sum);
+                }
+            }
+        }
+        double minRisk = MIN_GROUP_SHARE * totalRisk;
+        return risks.entrySet().stream()
+                .filter(entry -> entry.getValue() > minRisk)
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
-                .orElseGet(() -> new FailureGroup(staleGroups));
+                .orElse(null);
     }
 }

@@ -1,48 +1,83 @@
 package io.mergeq.planner.inference;
 
+import io.mergeq.core.queue.ChangeSpec;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
-/** For each target, the pending changes that affect it. It finds shared targets in time linear in their number. */
+/** The {@link TargetState} of each target in use. A change that affects every target has an entry in all of them. */
 final class TargetIndex {
-    private record Entry(ChangeBelief change, int targetIndex) {}
+    /** On each target, conflicts are modelled with at most this many of the newest dependencies. */
+    private static final int MAX_PARTNERS_PER_TARGET = 400;
 
-    private final Map<String, List<Entry>> entriesByTarget = new HashMap<>();
+    private static final int MAX_PARTNERS_PER_CHANGE = 100_000;
 
-    /** Adds {@code change}, and fills its {@link ChangeBelief#sharedTargets} for the changes that list one of its targets. */
+    private final Map<String, TargetState> targets = new LinkedHashMap<>();
+    private final TargetState wildcard = new TargetState(ChangeSpec.ALL_TARGETS);
+
+    /** Creates the entries of {@code change}, which follows all of its dependencies. */
     void addChange(ChangeBelief change) {
-        List<String> targets = change.spec.targets();
-        for (int index = 0; index < targets.size(); index++) {
-            List<Entry> entries = entriesByTarget.computeIfAbsent(targets.get(index), unused -> new ArrayList<>(2));
-            for (Entry entry : entries) {
-                SharedTargets shared = change.sharedTargets.get(entry.change());
-                change.sharedTargets.put(
-                        entry.change(),
-                        shared == null
-                                ? new SharedTargets(
-                                        entry.change(),
-                                        TargetSets.getSingleton(entry.targetIndex()),
-                                        TargetSets.getSingleton(index))
-                                : new SharedTargets(
-                                        entry.change(),
-                                        TargetSets.addIndex(shared.inDependency(), entry.targetIndex()),
-                                        TargetSets.addIndex(shared.inDependent(), index)));
+        List<TargetState> affected = new ArrayList<>(change.spec.targets().size());
+        if (change.spec.affectsAllTargets()) {
+            affected.add(wildcard);
+            affected.addAll(targets.values());
+        } else {
+            for (String name : change.spec.targets()) {
+                TargetState target = getOrCreateTarget(name);
+                target.listedCount++;
+                affected.add(target);
             }
-            entries.add(new Entry(change, index));
+        }
+        change.setTargetCount(affected.size());
+        int maxPartnerCount = Math.min(MAX_PARTNERS_PER_TARGET, 1 + MAX_PARTNERS_PER_CHANGE / affected.size());
+        for (TargetState target : affected) {
+            addEntry(new TargetEntry(change, target, maxPartnerCount));
         }
     }
 
     void removeChange(ChangeBelief change) {
-        List<String> targets = change.spec.targets();
-        for (int index = 0; index < targets.size(); index++) {
-            List<Entry> entries = Objects.requireNonNull(entriesByTarget.get(targets.get(index)));
-            entries.remove(new Entry(change, index));
-            if (entries.isEmpty()) {
-                entriesByTarget.remove(targets.get(index));
+        int listedCount = change.spec.affectsAllTargets() ? 0 : 1;
+        for (TargetEntry entry : change.entries) {
+            entry.target.entries.remove(entry);
+            entry.target.listedCount -= listedCount;
+            removeIfUnused(entry.target);
+        }
+    }
+
+    TargetState getOrCreateTarget(String name) {
+        TargetState target = targets.get(name);
+        if (target == null) {
+            target = new TargetState(name);
+            targets.put(name, target);
+            for (TargetEntry template : wildcard.entries) {
+                TargetEntry entry = new TargetEntry(template.change, target, 0);
+                entry.passCount = template.passCount;
+                entry.change.untestedTargetCount += entry.passCount == 0 ? 1 : 0;
+                addEntry(entry);
             }
         }
+        return target;
+    }
+
+    void removeIfUnused(TargetState target) {
+        if (target.listedCount == 0 && target.group == null) {
+            targets.remove(target.name, target);
+        }
+    }
+
+    /** Returns the greatest number of modelled changes on any one target of {@code spec}. */
+    int getMaxDepth(ChangeSpec spec) {
+        int depth = wildcard.entries.size();
+        for (String name : spec.affectsAllTargets() ? targets.keySet() : spec.targets()) {
+            depth = Math.max(depth, targets.getOrDefault(name, wildcard).entries.size());
+        }
+        return depth;
+    }
+
+    private static void addEntry(TargetEntry entry) {
+        entry.target.addEntry(entry);
+        entry.change.entries.add(entry);
+        entry.change.targetCount++;
     }
 }

@@ -36,7 +36,7 @@ public final class DurationPrior {
             passSurvival.addSample(durationsMs[0] / getMeanMs());
         } else if (meanMs.getMean() > 0) {
             outcome.builds().stream()
-                    .filter(build -> build.result() == BuildResult.FAILED)
+                    .filter(build -> build.result() == BuildResult.FAILED && FailurePriors.isConclusive(build))
                     .findFirst()
                     .ifPresent(build -> failureSurvival.addSample(getDurationMs(build) / getMeanMs()));
         }

@@ -31,6 +31,11 @@ public final class FailurePriors {
         }
     }
 
+    /** Records the probability, given the builds, that a rejected change was rejected for a conflict. */
+    public void learnConflictShare(double probability) {
+        conflictShare.addSample(probability);
+    }
+
     /** Returns the probability that {@code change} has a defect of its own or conflicts with a dependency. */
     public double getDefectProbability(ChangeSpec change) {
         return defects.getProbability(change);
@@ -48,6 +53,10 @@ public final class FailurePriors {
     /** Returns the probability that a change passes only on top of one of its dependencies. */
     public double getPrerequisiteProbability() {
         return Math.max(0.001, prerequisiteRate.getMean());
+    }
+
+    public double getIntermittentProbability() {
+        return 0;
     }
 
     public double getFlakeProbability(ChangeSpec change) {
@@ -77,11 +86,6 @@ public final class FailurePriors {
         String target = verdict.target();
         defects.addSample(
                 outcome.spec(), getBlamedTargets(outcome.spec(), target == null ? List.of() : List.of(target)));
-        // A rejected change that passed on the mainline alone was rejected for a conflict.
-        outcome.builds().stream()
-                .filter(build -> build.spec().kind() == BuildKind.PROBE && isConclusive(build))
-                .findFirst()
-                .ifPresent(probe -> conflictShare.addSample(probe.result() == BuildResult.PASSED ? 1 : 0));
     }
 
     /** A landed change is sound, so a failure on the tree that landed was a flake. */
@@ -102,8 +106,9 @@ public final class FailurePriors {
         }
     }
 
-    private static boolean isConclusive(BuildRecord build) {
+    /** The result of a cancelled or invalidated build may be due to another change, an outage or a worker. */
+    static boolean isConclusive(BuildRecord build) {
         BuildResult result = build.result();
-        return result != null && result.isConclusive();
+        return result != null && result.isConclusive() && build.cancelReason() == null;
     }
 }

@@ -62,7 +62,7 @@ class AdaptivePlannerTest {
     }
 
     @Test
-    void fundsAnUrgentChangeAndItsDependencyBeforeOlderChangesButNotBeforeTheOldest() {
+    void fundsAndHedgesAnUrgentChangeBeforeOlderChanges() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 3);
         IntStream.range(0, 10).forEach(index -> queue.submitChange("c" + index, "t" + index));
         queue.submitChange("urgent", "t9");
@@ -72,7 +72,7 @@ class AdaptivePlannerTest {
 
         assertThat(queue.getChargedBuilds(BuildState.RUNNING))
                 .extracting(build -> build.getHead().toString())
-                .containsExactlyInAnyOrder("c0", "c9", "urgent");
+                .containsExactlyInAnyOrder("c0", "urgent", "urgent");
     }
 
     @Test

@@ -2,64 +2,42 @@ package io.mergeq.planner.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.SessionId;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
-import io.mergeq.planner.prior.FailurePriors;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
 class BeliefPropagationTest {
     private static final int CHANGE_COUNT = 18;
-    private static final int MAX_STEP_COUNT = 1000 * CHANGE_COUNT;
+    private static final int MAX_STEP_COUNT = 100;
 
-    /** Random failures among changes that pass alone blame chains of conflicts, whose beliefs oscillate with seed 22. */
+    /** Random failures among changes that pass alone blame chains of conflicts, whose beliefs can oscillate. */
     @RepeatedTest(30)
     void stepwiseUpdateCompletesOnArbitraryEvidence(RepetitionInfo repetition) {
         Random random = new Random(repetition.getCurrentRepetition());
-        PlannedQueue queue = new PlannedQueue(Policy.NO_SPECULATION, 1);
-        OutcomeModel model = new OutcomeModel(new FailurePriors(), new InMemoryChangeHistory());
-        int buildId = 0;
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
         for (int index = 0; index < CHANGE_COUNT; index++) {
             queue.submitChange("c" + index, "t");
-            model.addChange(queue.getChange("c" + index));
-            model.observePass(createBuild(++buildId, index, 0, random));
+            queue.finishBuild(queue.fundBuild("c" + index, BuildKind.PROBE), BuildResult.PASSED);
         }
-
-        while (buildId < 4 * CHANGE_COUNT) {
-            model.observeFailure(
-                    createBuild(++buildId, random.nextInt(1, CHANGE_COUNT), random.nextDouble(), random), List.of("t"));
-
-            for (int stepCount = 0; !model.continueUpdate(1, belief -> {}); stepCount++) {
+        for (int failureCount = 0; failureCount < 3 * CHANGE_COUNT; failureCount++) {
+            int headIndex = random.nextInt(1, CHANGE_COUNT);
+            double omittedShare = random.nextDouble();
+            String[] omitted = IntStream.range(0, headIndex)
+                    .filter(unused -> random.nextDouble() < omittedShare)
+                    .mapToObj(index -> "c" + index)
+                    .toArray(String[]::new);
+            queue.finishBuild(
+                    queue.fundBuild("c" + headIndex, BuildKind.SPECULATIVE, omitted), BuildResult.FAILED, "t");
+            for (int stepCount = 0; !queue.getPlanner().prepareRound(0); stepCount++) {
                 assertThat(stepCount).isLessThan(MAX_STEP_COUNT);
             }
+            assertThat(queue.getPlanner().getLandProbability(queue.getChange("c" + headIndex)))
+                    .isBetween(0.0, 1.0);
         }
-    }
-
-    private static BuildSpec createBuild(int id, int headIndex, double inclusionProbability, Random random) {
-        List<ChangeId> included = new ArrayList<>();
-        List<ChangeId> excluded = new ArrayList<>();
-        for (int index = 0; index < headIndex; index++) {
-            (random.nextDouble() < inclusionProbability ? included : excluded).add(new ChangeId("c" + index));
-        }
-        return new BuildSpec(
-                new BuildId(id),
-                new ChangeId("c" + headIndex),
-                BuildKind.SPECULATIVE,
-                0,
-                included,
-                excluded,
-                0,
-                new SessionId("session"),
-                "worker",
-                0);
     }
 }

@@ -71,7 +71,7 @@ class OutcomeModelTest {
     }
 
     @Test
-    void passOverridesEarlierFailures() {
+    void passesOverrideEarlierFailuresOnceAnIntermittentDefectIsUnlikely() {
         queue.submitChange("dependency", "u");
         queue.submitChange("head", "t", "u");
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
@@ -79,6 +79,10 @@ class OutcomeModelTest {
         assertThat(getProbability("head")).isLessThan(0.05);
 
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        assertThat(getProbability("head")).isBetween(0.5, 0.95);
+        for (int attempt = 0; attempt < 6; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        }
 
         assertThat(getProbability("head")).isGreaterThan(0.985);
     }

@@ -1,0 +1,118 @@
+package io.mergeq.planner;
+
+import io.mergeq.core.MainlineEvent;
+import io.mergeq.core.MainlineEventVisitor;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueEventVisitor;
+import io.mergeq.core.Transition;
+
+/** Translates every type of event into calls of a {@link QueueObserver}. */
+public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor {
+    private final QueueObserver observer;
+
+    public QueueEventDispatcher(QueueObserver observer) {
+        this.observer = observer;
+    }
+
+    public void dispatchEvents(Transition transition) {
+        for (QueueEvent event : transition.events()) {
+            event.accept(this);
+        }
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeAccepted event) {
+        observer.observeArrival(event.spec().id());
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeResolved event) {
+        observer.observeDeparture(event.outcome().spec().id(), event.outcome());
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildFunded event) {
+        observer.observeFunding(event.build());
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildCancelRequested event) {
+        observer.observeCancelRequest(event.build(), event.reason());
+    }
+
+    @Override
+    public void visit(QueueEvent.BuildFinished event) {
+        observer.observeCompletion(event.build(), event.report());
+    }
+
+    @Override
+    public void visit(QueueEvent.UrgencyChanged event) {
+        observer.observeUpdate(event.change());
+    }
+
+    @Override
+    public void visit(MainlineEvent event) {
+        event.accept((MainlineEventVisitor) this);
+    }
+
+    @Override
+    public void visit(MainlineEvent.BuildsInvalidated event) {
+        observer.observeUpdate(event.change());
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeHeld event) {
+        observer.observeDeparture(event.change(), null);
+    }
+
+    @Override
+    public void visit(MainlineEvent.ChangeReleased event) {
+        observer.observeArrival(event.change());
+    }
+
+    @Override
+    public void visit(QueueEvent.ChangeMoved event) {
+        observer.observeMove();
+    }
+
+    // A planner reads the effects of the remaining events from the queue in each round.
+
+    @Override
+    public void visit(QueueEvent.QueueInitialized event) {}
+
+    @Override
+    public void visit(QueueEvent.SessionOpened event) {}
+
+    @Override
+    public void visit(QueueEvent.SessionSuspicionChanged event) {}
+
+    @Override
+    public void visit(QueueEvent.SessionClosed event) {}
+
+    @Override
+    public void visit(QueueEvent.BudgetChanged event) {}
+
+    @Override
+    public void visit(QueueEvent.LandingPaused event) {}
+
+    @Override
+    public void visit(QueueEvent.LandingResumed event) {}
+
+    @Override
+    public void visit(QueueEvent.WorkerDrainChanged event) {}
+
+    @Override
+    public void visit(MainlineEvent.MainlineUpdated event) {}
+
+    @Override
+    public void visit(MainlineEvent.MainlineBroken event) {}
+
+    @Override
+    public void visit(MainlineEvent.MainlineVerified event) {}
+
+    @Override
+    public void visit(MainlineEvent.LandingBegun event) {}
+
+    @Override
+    public void visit(MainlineEvent.LandingAbandoned event) {}
+}

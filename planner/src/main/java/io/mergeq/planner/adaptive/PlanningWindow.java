@@ -1,0 +1,99 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.planner.inference.OutcomeModel;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the changes that the planner models, so that its time and memory follow the budget, not the queue's length.
+ *
+ * <p>Changes enter in queue order. One waits while the window is full, while one of its targets has as many modelled
+ * changes as could run at once, or while one of its dependencies waits. So a backlog on one target delays no change on
+ * another.
+ */
+final class PlanningWindow {
+    private static final int CHANGES_PER_SLOT = 3;
+    private static final int MIN_CHANGE_LIMIT = 1_000;
+    private static final int MIN_DEPTH_LIMIT = 64;
+    private static final int MAX_DEPTH_LIMIT = 2_000;
+
+    /** Bounds {@link OutcomeModel#getSize}, which only changes with thousands of targets approach. */
+    private static final long MAX_MODEL_SIZE = 20_000_000;
+
+    /** The waiting changes are examined again once one change has left the window for this many of them. */
+    private static final int EXAMINATIONS_PER_DEPARTURE = 100;
+
+    private final QueueView queue;
+    private final OutcomeModel model;
+
+    // Both are in queue order, and all waiting changes precede the unexamined ones.
+    private final ObjectLinkedOpenHashSet<ChangeId> waiting = new ObjectLinkedOpenHashSet<>();
+    private final ObjectLinkedOpenHashSet<ChangeId> unexamined = new ObjectLinkedOpenHashSet<>();
+
+    private final Set<String> waitingTargets = new HashSet<>();
+    private int size;
+    private long departureCount;
+
+    PlanningWindow(QueueView queue, OutcomeModel model) {
+        this.queue = queue;
+        this.model = model;
+        queue.getPendingChanges().forEach(change -> addChange(change.getId()));
+    }
+
+    void addChange(ChangeId id) {
+        unexamined.add(id);
+    }
+
+    /** Removes a change that has left the queue. {@code wasAdmitted} says whether it was in the window. */
+    void removeChange(ChangeId id, boolean wasAdmitted) {
+        waiting.remove(id);
+        unexamined.remove(id);
+        size -= wasAdmitted ? 1 : 0;
+        if (++departureCount * EXAMINATIONS_PER_DEPARTURE >= waiting.size() || departureCount >= size) {
+            departureCount = 0;
+            waitingTargets.clear();
+            while (!waiting.isEmpty()) {
+                unexamined.addAndMoveToFirst(waiting.removeLast());
+            }
+        }
+    }
+
+    boolean canExamineChange() {
+        return !unexamined.isEmpty()
+                && size
+                        < Math.max(
+                                MIN_CHANGE_LIMIT,
+                                (long) CHANGES_PER_SLOT * queue.getLedger().getBudget())
+                && model.getSize() < MAX_MODEL_SIZE;
+    }
+
+    /** Examines the next change, which requires {@link #canExamineChange}. Returns it if it enters the window. */
+    @Nullable
+    PendingChange examineChange() {
+        PendingChange change = Objects.requireNonNull(queue.findPendingChange(unexamined.removeFirst()));
+        ChangeSpec spec = change.getSpec();
+        double depthLimit = Bounds.clamp(queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
+        if (hasWaitingDependency(spec) || (size >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
+            waiting.add(spec.id());
+            waitingTargets.addAll(spec.targets());
+            return null;
+        }
+        size++;
+        return change;
+    }
+
+    private boolean hasWaitingDependency(ChangeSpec spec) {
+        return !waitingTargets.isEmpty()
+                && (spec.affectsAllTargets()
+                        || waitingTargets.contains(ChangeSpec.ALL_TARGETS)
+                        || !Collections.disjoint(waitingTargets, spec.targets()));
+    }
+}

@@ -1,0 +1,78 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.planner.PlannerParameters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * How many dependencies a probe includes, and what it is then expected to reveal.
+ *
+ * <p>On a busy target, a path includes so many untested pairs that one conflict hides the next. A probe therefore
+ * includes a random share of the dependencies that are known to pass alone, small enough that it probably passes. The
+ * probes of many heads together then form a group test, which locates several conflicts in one round.
+ *
+ * @param inclusionProbability the probability with which the probe includes each eligible dependency
+ * @param clarity the probability that no included dependency fails the probe
+ * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
+ * @param pooledRisk the expected number of conflicts among the included dependencies
+ */
+record ProbeDesign(double inclusionProbability, double clarity, double conflictCoverage, double pooledRisk) {
+    static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
+
+    static ProbeDesign of(Head head, Head[] dependencies, PlannerParameters parameters) {
+        double singleRisk = 0;
+        double pairRisk = 1e-9;
+        double eligibleCount = 0;
+        double ineligibleCount = 0;
+        for (Head dependency : dependencies) {
+            double risk = getSingleRisk(head, dependency);
+            if (isEligible(dependency, risk, parameters)) {
+                eligibleCount++;
+                singleRisk += risk;
+                pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.blame;
+            } else {
+                ineligibleCount += dependency.getLandProbability();
+            }
+        }
+        if (eligibleCount == 0) {
+            return ALONE;
+        }
+        // The solution of share * singleRisk + share^2 * pairRisk = maxProbeRisk.
+        double root = Math.sqrt(singleRisk * singleRisk + 4 * pairRisk * parameters.maxProbeRisk());
+        double share = Bounds.min(1, (root - singleRisk) / (2 * pairRisk));
+        double untestedCount =
+                head.belief.getUntestedConflictShare() * (dependencies.length + head.landedDependencyCount);
+        return new ProbeDesign(
+                share,
+                Math.exp(-share * (singleRisk + share * pairRisk)),
+                untestedCount > ineligibleCount ? share * (1 - ineligibleCount / untestedCount) : 0,
+                share * share * pairRisk * eligibleCount / (eligibleCount + ineligibleCount));
+    }
+
+    /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */
+    List<Head> drawDependencies(Head head, Head[] dependencies, PlannerParameters parameters) {
+        SplittableRandom random = new SplittableRandom(head.pathKey + head.finishedProbeCount);
+        List<Head> included = new ArrayList<>();
+        for (Head dependency : dependencies) {
+            if (isEligible(dependency, getSingleRisk(head, dependency), parameters)
+                    && random.nextDouble() < inclusionProbability) {
+                included.add(dependency);
+            }
+        }
+        return included;
+    }
+
+    private static boolean isEligible(Head dependency, double singleRisk, PlannerParameters parameters) {
+        return singleRisk < parameters.maxPooledChangeRisk() && dependency.getLandProbability() > 0.5;
+    }
+
+    /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */
+    private static double getSingleRisk(Head head, Head dependency) {
+        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency) + dependency.cancelProbability;
+        if (dependency.blame > 0) {
+            risk += dependency.blame * (1 - dependency.belief.getConflictBlameShare());
+        }
+        return dependency.parent == null ? risk : risk + dependency.parent.defectRisk;
+    }
+}

@@ -1,0 +1,247 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.PendingChange;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.QueueObserver;
+import io.mergeq.planner.inference.OutcomeModel;
+import io.mergeq.planner.prior.DurationPrior;
+import io.mergeq.planner.prior.FailurePriors;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the queue's events: it maintains the heads, passes results to the outcome model, and learns the priors. */
+final class QueueTracker implements QueueObserver {
+    private final QueueView queue;
+    private final PlannerParameters parameters;
+    private final FailurePriors priors = new FailurePriors();
+    private final DurationPrior durations = new DurationPrior();
+    private final LatencyWindow latencies = new LatencyWindow();
+
+    /** The cancelling builds whose slots will soon be free. */
+    private final Set<BuildId> cancellingBuilds = new HashSet<>();
+
+    // These depend on the queue's order, so a move replaces them.
+    private OutcomeModel model;
+    private PlanningWindow window;
+    private HeadGraph graph;
+    private HeadEvaluator evaluator;
+
+    private boolean moved;
+    private long earlierWorkCount;
+
+    QueueTracker(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
+        this.queue = queue;
+        this.parameters = parameters;
+        recentOutcomes.forEach(this::learnOutcome);
+        initializeWindow();
+    }
+
+    HeadEvaluator getEvaluator() {
+        return evaluator;
+    }
+
+    boolean hasHeads() {
+        return !queue.getPendingChanges().isEmpty();
+    }
+
+    long getWorkCount() {
+        return earlierWorkCount + model.getWorkCount() + evaluator.getWorkCount();
+    }
+
+    /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
+    void completeTransition() {
+        if (moved) {
+            moved = false;
+            earlierWorkCount = getWorkCount();
+            initializeWindow();
+        }
+        admitNextChange();
+        evaluator.discardBacklogIfIdle();
+    }
+
+    /** Examines one change outside the window, and returns false if none can enter it. */
+    boolean admitNextChange() {
+        if (!window.canExamineChange()) {
+            return false;
+        }
+        earlierWorkCount++;
+        PendingChange change = window.examineChange();
+        if (change != null) {
+            Head head = graph.addHead(change, model);
+            evaluator.addHead(head);
+            restoreBuilds(head);
+        }
+        return true;
+    }
+
+    double computeLandProbability(PendingChange change) {
+        boolean hasWork = true;
+        while (hasWork) {
+            hasWork = admitNextChange() || evaluator.updateNextBelief();
+        }
+        double probability = 1;
+        for (PendingChange member = change; member != null; member = member.getPendingParent()) {
+            Head head = graph.findHead(member.getId());
+            probability *= head == null
+                    ? 1 - priors.getDefectProbability(member.getSpec())
+                    : head.belief.getSoundProbability();
+            probability *= 1 - priors.getCancelProbability((double) (queue.getTimeMs() - member.getAcceptedAtMs()));
+        }
+        return probability;
+    }
+
+    @Override
+    public void observeArrival(ChangeId id) {
+        window.addChange(id);
+    }
+
+    @Override
+    public void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome) {
+        Head head = graph.findHead(id);
+        window.removeChange(id, head != null);
+        if (outcome != null) {
+            learnOutcome(outcome);
+        }
+        if (head == null) {
+            return;
+        }
+        if (outcome == null) {
+            model.discardFailures(head.belief, build -> true);
+        } else if (head.rejectable && outcome.verdict() instanceof Verdict.Failed) {
+            priors.learnConflictShare(head.belief.getConflictBlameShare());
+        }
+        if (outcome != null && outcome.verdict() instanceof Verdict.Landed landed) {
+            model.removeLandedChange(head.belief, landed.mainlineIndex());
+        } else {
+            model.discardChange(head.belief, queue.getLastBuildId());
+        }
+        evaluator.removeHead(head, outcome != null && outcome.isLanded());
+        graph.removeHead(head);
+    }
+
+    @Override
+    public void observeMove() {
+        moved = true;
+    }
+
+    @Override
+    public void observeUpdate(ChangeId id) {
+        Head head = graph.findHead(id);
+        if (head == null) {
+            return;
+        }
+        Set<BuildId> validBuilds = new HashSet<>();
+        head.change.getConclusiveBuilds().forEach(build -> validBuilds.add(build.getId()));
+        if (head.builds.removeIf(tracked -> tracked.build.getRecord().state() == BuildState.FINISHED
+                && !validBuilds.contains(tracked.build.getId()))) {
+            model.discardFailures(head.belief, build -> !validBuilds.contains(build));
+            head.finishedProbeCount = 0;
+        }
+        evaluator.updateHead(head);
+    }
+
+    @Override
+    public void observeFunding(BuildSpec spec) {
+        Head head = graph.findHead(spec.head());
+        Build build = queue.getLedger().findChargedBuild(spec.id());
+        if (head == null || build == null || moved) {
+            return;
+        }
+        head.builds.add(new TrackedBuild(build, head, graph));
+        if (head.proposedBuildCount > 0) {
+            head.proposedBuildCount--;
+        } else {
+            evaluator.updateHead(head);
+        }
+    }
+
+    @Override
+    public void observeCancelRequest(BuildSpec build, CancelReason reason) {
+        if (reason != CancelReason.SESSION_SUSPECTED) {
+            cancellingBuilds.add(build.id());
+        }
+        Head head = graph.findHead(build.head());
+        if (head != null) {
+            evaluator.updateHead(head);
+        }
+    }
+
+    @Override
+    public void observeCompletion(BuildSpec build, BuildReport report) {
+        // A refuted build may have failed because of a change that has left the model, so only its pass counts.
+        boolean counts = !cancellingBuilds.remove(build.id()) || report.result() == BuildResult.PASSED;
+        Head head = graph.findHead(build.head());
+        if (head == null || !counts) {
+            return;
+        }
+        for (TrackedBuild tracked : head.builds) {
+            if (tracked.build.getId().equals(build.id())) {
+                observeResult(head, tracked);
+            }
+        }
+        evaluator.updateHead(head);
+    }
+
+    private void initializeWindow() {
+        model = new OutcomeModel(priors, parameters);
+        window = new PlanningWindow(queue, model);
+        graph = new HeadGraph();
+        DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
+        evaluator = new HeadEvaluator(
+                new CandidateStream.Context(queue, graph, costs, durations, parameters),
+                model,
+                priors,
+                cancellingBuilds::size);
+    }
+
+    private void learnOutcome(ChangeOutcome outcome) {
+        priors.learnOutcome(outcome);
+        durations.learnOutcome(outcome);
+        latencies.learnOutcome(outcome);
+    }
+
+    private void restoreBuilds(Head head) {
+        for (Build build : head.change.getConclusiveBuilds()) {
+            TrackedBuild tracked = new TrackedBuild(build, head, graph);
+            head.builds.add(tracked);
+            if (isSelfContained(build.getRecord())) {
+                observeResult(head, tracked);
+            }
+        }
+        head.change.getRunningBuilds().forEach(build -> head.builds.add(new TrackedBuild(build, head, graph)));
+    }
+
+    /** Returns whether the result of {@code build} can be interpreted without the changes that have left the queue. */
+    private static boolean isSelfContained(BuildRecord build) {
+        return build.failedTargets().isEmpty()
+                ? build.result() == BuildResult.PASSED || !build.isContradicted()
+                : build.failedTargets().stream().noneMatch(build::isContradictedOn);
+    }
+
+    private void observeResult(Head head, TrackedBuild tracked) {
+        BuildRecord record = tracked.build.getRecord();
+        if (record.result() == BuildResult.PASSED) {
+            model.observePass(tracked.tree);
+        } else if (record.result() == BuildResult.FAILED
+                && head.change.getConclusiveBuilds().contains(tracked.build)) {
+            model.observeFailure(tracked.tree, record.failedTargets(), 1);
+        } else {
+            return;
+        }
+        head.finishedProbeCount += tracked.isProbe() ? 1 : 0;
+    }
+}

@@ -1,0 +1,43 @@
+package io.mergeq.planner.inference;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The modelled changes that affect one target, and the failures that name it. */
+final class TargetState {
+    final String name;
+
+    /** In queue order. */
+    final List<TargetEntry> entries = new ArrayList<>(2);
+
+    /** The number of entries whose change lists the target, instead of affecting every target. */
+    int listedCount;
+
+    @Nullable
+    FailureGroup group;
+
+    /** Temporary storage of {@link CauseCollector}: the failures that this target may have caused. */
+    long failureMask;
+
+    private double excessFlakeRate;
+
+    TargetState(String name) {
+        this.name = name;
+    }
+
+    void addEntry(TargetEntry entry) {
+        entries.add(entry);
+        entry.change.excessFlakeRate += excessFlakeRate;
+    }
+
+    /** Sets the share of current builds that flake on this target, beyond what the priors predict. */
+    void setExcessFlakeRate(double rate) {
+        if (rate != excessFlakeRate) {
+            for (TargetEntry entry : entries) {
+                entry.change.excessFlakeRate += rate - excessFlakeRate;
+            }
+            excessFlakeRate = rate;
+        }
+    }
+}
