@@ -3,14 +3,12 @@ package io.mergeq.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiJson;
 import io.mergeq.core.RulesVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,19 +31,7 @@ class GoldenLogTest {
                     .readerFor(JsonNode.class)
                     .<JsonNode>readValues(input)
                     .readAll()) {
-                ObjectNode actual = log.replayLine(expected);
-                // A later release may add fields to an event.
-                for (int index = 0;
-                        actual.path("events").has(index)
-                                && expected.path("events").has(index);
-                        index++) {
-                    ((ObjectNode) actual.get("events").get(index))
-                            .retain(expected.get("events")
-                                    .get(index)
-                                    .propertyStream()
-                                    .map(Map.Entry::getKey)
-                                    .toList());
-                }
+                JsonNode actual = ReleasedJson.removeAddedFields(log.replayLine(expected), expected);
                 assertThat(actual).as("%s:%d", file, ++lineNumber).isEqualTo(expected);
             }
         }

@@ -3,6 +3,7 @@ package io.mergeq.cli.client;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.cli.ClientOptions;
@@ -50,22 +51,25 @@ public final class EventsCommand implements Callable<Integer> {
         OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);
         // An error on standard output means that the reader of a pipe has exited.
         while ((follow || cursor < lastCursor) && !output.getWriter().checkError()) {
-            for (LogEntry entry : readEvents(client, cursor)) {
+            EventPage page = readPage(client, cursor);
+            // Cursors get a new offset in a restore.
+            cursor = page.nextCursor() - page.events().size();
+            for (LogEntry entry : page.events()) {
                 output.getWriter().println(formatEvent(++cursor, entry.toJson()));
             }
         }
         return ExitStatus.SUCCESS;
     }
 
-    private List<LogEntry> readEvents(QueueClient client, long cursor) {
+    private EventPage readPage(QueueClient client, long cursor) {
         try {
-            return client.getEvents(cursor, PAGE_SIZE, POLL_WAIT).events();
+            return client.getEvents(cursor, PAGE_SIZE, POLL_WAIT);
         } catch (ApiException e) {
             if (!follow || !e.getCode().isRetryable() || Thread.currentThread().isInterrupted()) {
                 throw e;
             }
             output.getErrorWriter().println(TerminalText.sanitizeText("retrying: " + e.getMessage()));
-            return List.of();
+            return new EventPage(List.of(), cursor);
         }
     }
 

@@ -53,5 +53,7 @@ public final class RestoreCommand implements Callable<Integer> {
         writer.printf(
                 "Start every node from its updated directory. Builds resume %d s later.%n",
                 Duration.ofMillis(report.fundingDelayMs()).toSeconds());
+        writer.println(
+                "Landing is paused. Cancel again what was cancelled after the backup, then run 'mergeq resume'.");
     }
 }

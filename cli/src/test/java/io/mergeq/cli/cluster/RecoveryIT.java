@@ -95,6 +95,7 @@ class RecoveryIT {
         cluster.runCommand("backup", backup).assertSuccess();
         assertChangeLands(client, "lost");
         String lastOldBuildId = client.getChange("lost").builds().get(0).id();
+        long lostCursor = client.getQueueSummary().eventCursor();
         String oldClusterId = loadClusterId();
         assertThat(runMergeq("restore", backup, "--data-dir", root)
                         .assertExitStatus(2)
@@ -116,6 +117,13 @@ class RecoveryIT {
         assertThatThrownBy(() -> client.getChange("lost"))
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_FOUND));
+        assertThat(client.getQueueSummary().landingPause().reason()).contains("restored from a backup");
+        assertThatThrownBy(() -> client.getEvents(lostCursor, 1, Duration.ZERO))
+                .isInstanceOfSatisfying(
+                        ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+        assertThat(cluster.runCommand("events", "--cursor", 0).assertSuccess().standardOutput())
+                .contains("queue_initialized", "landing_paused");
+        client.getControls().resumeLanding();
         assertChangeLands(client, "lost");
         BuildDetail build = client.getChange("lost").builds().get(0);
         assertThat(build.fundedAtMs() - startedAtMs)

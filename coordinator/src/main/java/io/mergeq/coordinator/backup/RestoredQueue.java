@@ -21,6 +21,7 @@ import java.util.List;
 /**
  * The first state of a new cluster epoch: a backup without its sessions and their builds. The backup does not know which
  * builds the old cluster started later, so the queue skips their ids and funds nothing until their leases have ended.
+ * It does not know later cancellations either, so landing is paused.
  */
 public final class RestoredQueue implements Closeable {
     private final ScratchDirectory directory;
@@ -96,6 +97,8 @@ public final class RestoredQueue implements Closeable {
     /** Cancels the builds before it closes their sessions, because a lost build can count against its change. */
     private static List<Command> createClosingCommands(SlotLedger ledger) {
         List<Command> commands = new ArrayList<>();
+        commands.add(new Command.PauseLanding(
+                "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore"));
         for (Build build : ledger.getChargedBuilds()) {
             commands.add(new Command.PreemptBuild(build.getId()));
             commands.add(new Command.FinishBuild(

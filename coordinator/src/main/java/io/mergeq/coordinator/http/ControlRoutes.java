@@ -60,9 +60,20 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     }
 
     private QueueSummary applyControl(Command.Control control, @Nullable Long observedVersion) {
+        if (observedVersion == null && !isSafeToDelay(control)) {
+            throw ApiException.forField(
+                    "control_version",
+                    "is required, so that a delayed request cannot undo a later one; read it from GET /v1/queue");
+        }
         long version = observedVersion == null ? readControlVersion() : observedVersion;
         Commands.commitCommand(service, new Command.ApplyControl(control, version));
         return queueRoutes.readSummary();
+    }
+
+    /** These controls only stop work, so they stay a single request. */
+    private static boolean isSafeToDelay(Command.Control control) {
+        return (control instanceof Command.PauseLanding pause && !pause.allowUrgent())
+                || (control instanceof Command.SetWorkerDrained drain && drain.drained());
     }
 
     private ControlPage listControls(ApiCall call) {

@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Serves the event log from a cursor, which is the sequence of the last event that the client has seen. */
+/** Serves the event log from a cursor, which identifies the last event that the client has seen. */
 record EventRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int EVENTS_PER_READ = 100;
@@ -35,10 +35,28 @@ record EventRoutes(QueueService service) {
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();
         long lastSequence = readLastSequence();
-        long cursor = call.getLongParameter("cursor", history.getFirstEventSequence() - 1, 0, lastSequence);
-        return cursor < lastSequence || wait.isZero()
-                ? readPage(cursor, limit)
-                : new LongPoll(() -> service.awaitEventAfter(cursor, wait), () -> readPage(cursor, limit));
+        long sequence = toSequence(call.getLongParameter(
+                "cursor", toCursor(history.getFirstEventSequence() - 1), 0, toCursor(lastSequence)));
+        return sequence < lastSequence || wait.isZero()
+                ? readPage(sequence, limit)
+                : new LongPoll(() -> service.awaitEventAfter(sequence, wait), () -> readPage(sequence, limit));
+    }
+
+    long toCursor(long sequence) {
+        return service.getHistory().getEventCursors().toCursor(sequence);
+    }
+
+    long toSequence(long cursor) {
+        try {
+            return service.getHistory().getEventCursors().toSequence(cursor);
+        } catch (CursorExpiredException e) {
+            throw createExpiryError(e);
+        }
+    }
+
+    private static ApiException createExpiryError(CursorExpiredException cause) {
+        return new ApiException(
+                new ApiError(ErrorCode.CURSOR_EXPIRED, String.valueOf(cause.getMessage()), "cursor", null));
     }
 
     /** Returns the sequence of the latest event, after confirming it with a quorum. */
@@ -47,23 +65,22 @@ record EventRoutes(QueueService service) {
                 .join();
     }
 
-    EventPage readPage(long cursor, int limit) {
+    EventPage readPage(long afterSequence, int limit) {
         try {
             HistoryReader history = service.getHistory();
-            long eventCount = Math.min(limit, history.getLastEventSequence() - cursor);
+            long eventCount = Math.min(limit, history.getLastEventSequence() - afterSequence);
             List<LogEntry> entries = new ArrayList<>();
             int elementCount = 0;
             while (entries.size() < eventCount && elementCount < MAX_PAGE_ELEMENT_COUNT) {
                 int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
-                for (LoggedEvent logged : history.readEvents(cursor + entries.size(), readCount)) {
+                for (LoggedEvent logged : history.readEvents(afterSequence + entries.size(), readCount)) {
                     entries.add(LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), history));
                     elementCount += countListElements(logged.event());
                 }
             }
-            return new EventPage(entries, cursor + entries.size());
+            return new EventPage(entries, toCursor(afterSequence + entries.size()));
         } catch (CursorExpiredException e) {
-            throw new ApiException(
-                    new ApiError(ErrorCode.CURSOR_EXPIRED, String.valueOf(e.getMessage()), "cursor", null));
+            throw createExpiryError(e);
         }
     }
 

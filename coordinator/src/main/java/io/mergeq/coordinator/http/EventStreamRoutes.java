@@ -61,14 +61,14 @@ final class EventStreamRoutes implements AutoCloseable {
 
     private StreamingResponse openStream(ApiCall call) {
         call.checkParameters("cursor");
-        long lastSequence = events.readLastSequence();
-        long cursor = call.getLongHeader(
-                "Last-Event-ID", call.getLongParameter("cursor", lastSequence, 0, lastSequence), 0, lastSequence);
+        long lastCursor = events.toCursor(events.readLastSequence());
+        long sequence = events.toSequence(call.getLongHeader(
+                "Last-Event-ID", call.getLongParameter("cursor", lastCursor, 0, lastCursor), 0, lastCursor));
         // An expired cursor is refused before the response starts.
-        events.readPage(cursor, 1);
+        events.readPage(sequence, 1);
         return response -> {
             try {
-                return CompletableFuture.runAsync(() -> writeStream(call, cursor, response), executor);
+                return CompletableFuture.runAsync(() -> writeStream(call, sequence, response), executor);
             } catch (RejectedExecutionException e) {
                 throw new ApiException(
                         ErrorCode.OVERLOADED,
@@ -77,47 +77,47 @@ final class EventStreamRoutes implements AutoCloseable {
         };
     }
 
-    private void writeStream(ApiCall call, long firstCursor, HttpServletResponse response) {
+    private void writeStream(ApiCall call, long firstSequence, HttpServletResponse response) {
         response.setContentType("text/event-stream");
         response.setHeader("Cache-Control", "no-store");
         response.setHeader("X-Content-Type-Options", "nosniff");
-        long cursor = firstCursor;
+        long sequence = firstSequence;
         try {
             OutputStream output = response.getOutputStream();
             while (true) {
                 // The id lets a client that has received no event resume without a gap.
-                writeMessage(output, ": heartbeat\nid: " + cursor);
+                writeMessage(output, ": heartbeat\nid: " + events.toCursor(sequence));
                 output.flush();
-                cursor = writeEventsUntilHeartbeat(output, cursor);
+                sequence = writeEventsUntilHeartbeat(output, sequence);
                 // The stream ends for a removed user, and on a coordinator without a quorum, which gets no events.
                 call.authenticateUser();
                 events.readLastSequence();
             }
         } catch (IOException | ApiException | CompletionException | ExecutionException e) {
-            LOG.debug("An event stream ended at cursor {}", cursor, e);
+            LOG.debug("An event stream ended at sequence {}", sequence, e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private long writeEventsUntilHeartbeat(OutputStream output, long firstCursor)
+    private long writeEventsUntilHeartbeat(OutputStream output, long firstSequence)
             throws IOException, InterruptedException, ExecutionException {
         long deadlineNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos();
-        long cursor = firstCursor;
+        long sequence = firstSequence;
         for (Duration remaining = HEARTBEAT_INTERVAL;
                 !remaining.isNegative();
                 remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
-            service.awaitEventAfter(cursor, remaining).get();
-            EventPage page = events.readPage(cursor, PAGE_SIZE);
+            service.awaitEventAfter(sequence, remaining).get();
+            EventPage page = events.readPage(sequence, PAGE_SIZE);
             for (LogEntry entry : page.events()) {
-                writeMessage(output, "id: " + ++cursor + "\ndata: " + ApiJson.formatJson(entry));
+                writeMessage(output, "id: " + events.toCursor(++sequence) + "\ndata: " + ApiJson.formatJson(entry));
             }
             output.flush();
             if (page.events().size() < PAGE_SIZE) {
                 Thread.sleep(BATCH_DELAY_MS);
             }
         }
-        return cursor;
+        return sequence;
     }
 
     private static void writeMessage(OutputStream output, String fields) throws IOException {

@@ -7,7 +7,13 @@ public final class CursorExpiredException extends Exception {
     private final long oldestSequence;
 
     public CursorExpiredException(long afterSequence, long oldestSequence) {
-        super("cursor " + afterSequence + " has expired: the oldest retained event has sequence " + oldestSequence);
+        this(
+                "cursor " + afterSequence + " has expired: the oldest retained event has sequence " + oldestSequence,
+                oldestSequence);
+    }
+
+    CursorExpiredException(String message, long oldestSequence) {
+        super(message);
         this.oldestSequence = oldestSequence;
     }
 

@@ -41,4 +41,6 @@ public interface HistoryReader extends SequenceIndex {
 
     /** Lists the uses of operator controls, newest first, from {@code cursor} or else from the newest. */
     Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit);
+
+    EventCursors getEventCursors();
 }

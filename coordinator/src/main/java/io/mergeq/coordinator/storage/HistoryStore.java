@@ -8,6 +8,7 @@ import io.mergeq.core.queue.FinalChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  * only restoring and closing take it exclusively.
  */
 final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable {
+    private static final byte[] EVENT_CURSORS_KEY = {'r'};
+
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final KeyValueStore store;
     private final FinalChangeTable changes;
     private final EventTable events;
     private final SequenceTable sequences;
     private final HistoryBuffer buffer;
+    private volatile EventCursors eventCursors = EventCursors.INITIAL;
     private boolean open = true;
 
     HistoryStore(KeyValueStore store, long retainedEventCount, int bufferCapacity) {
@@ -115,6 +119,18 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         }
     }
 
+    @Override
+    public EventCursors getEventCursors() {
+        return eventCursors;
+    }
+
+    void startEpoch(long timeMs) {
+        try (Access unused = acquireSharedAccess()) {
+            eventCursors = eventCursors.withNewEpoch(timeMs, getLastEventSequence());
+            store.putRows(List.of(Map.entry(EVENT_CURSORS_KEY, eventCursors.encodeRow())));
+        }
+    }
+
     void appendEvents(Transition transition) {
         if (transition.events().isEmpty()) {
             return;
@@ -149,6 +165,8 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             store.restoreCheckpoint(files);
             changes.truncateTable(position.finalChangeCount());
             events.truncateTable(position.eventCount());
+            byte[] cursorsRow = store.findValue(EVENT_CURSORS_KEY);
+            eventCursors = cursorsRow == null ? EventCursors.INITIAL : EventCursors.decodeRow(cursorsRow);
             buffer.resetPosition(position);
             open = true;
         }

@@ -39,7 +39,7 @@ public final class PreparedSnapshot {
             Files.createDirectories(directory);
             List<Path> historyFiles = history.saveCheckpoint(directory, position);
             writeQueueFile(directory.resolve(QUEUE_FILE_NAME));
-            new SnapshotManifest(position, historyFiles).writeTo(directory);
+            new SnapshotManifest(position, historyFiles).writeTo(directory, queue.rulesVersion());
             FileSync.syncPath(directory);
         } catch (IOException exception) {
             throw new StorageException("cannot write the snapshot " + directory, exception);

@@ -149,13 +149,14 @@ public final class QueueStore implements AutoCloseable {
     }
 
     /**
-     * Skips the build ids below {@code minBuildId} and forgets the closed sessions. The change is not in the log, so the store
-     * must not be a replica yet.
+     * Continues build ids, control versions and event cursors from {@code timeMs}, and forgets the closed sessions. The change
+     * is not in the log, so the store must not be a replica yet.
      */
-    public void startEpoch(long minBuildId) {
+    public void startEpoch(long timeMs) {
         requireIntactState();
         stateMachine =
-                QueueStateMachine.restoreSnapshot(stateMachine.createSnapshot().withNewEpoch(minBuildId), history);
+                QueueStateMachine.restoreSnapshot(stateMachine.createSnapshot().withNewEpoch(timeMs), history);
+        history.startEpoch(timeMs);
     }
 
     @Override

@@ -34,14 +34,14 @@ record SnapshotManifest(HistoryPosition position, List<Path> historyFiles) {
         return new SnapshotManifest(new HistoryPosition(message.getFinalChangeCount(), message.getEventCount()), files);
     }
 
-    void writeTo(Path directory) throws IOException {
+    void writeTo(Path directory, int rulesVersion) throws IOException {
         var message = SnapshotProto.SnapshotManifest.newBuilder()
                 .setFinalChangeCount(position.finalChangeCount())
                 .setEventCount(position.eventCount());
         for (Path file : historyFiles) {
             message.addHistoryFiles(describeFile(file));
         }
-        StorageFiles.writeSyncedFile(directory.resolve(FILE_NAME), Envelope.wrapMessage(message.build()));
+        StorageFiles.writeSyncedFile(directory.resolve(FILE_NAME), Envelope.wrapMessage(message.build(), rulesVersion));
     }
 
     private static SnapshotProto.SnapshotManifest.File describeFile(Path file) throws IOException {

@@ -70,7 +70,9 @@ class ControlRoutesTest {
                 "/v1/queue/pause | {'reason':' '} | reason must not be blank",
                 "/v1/queue/resume?version=0 | {} | not a known query parameter",
                 "/v1/changes/a/urgency | {} | urgent is required",
-                "/v1/changes/a/urgency | {'urgent':true} | change a does not exist",
+                "/v1/queue/resume | {} | control_version is required",
+                "/v1/queue/budget | {'budget':1} | control_version is required",
+                "/v1/changes/a/urgency?control_version=0 | {'urgent':true} | change a does not exist",
                 "/v1/workers/w/drain | {} | worker w has no open session"
             })
     void refusesInvalidRequestsWithoutEffect(String path, String body, String expectedMessage) throws Exception {

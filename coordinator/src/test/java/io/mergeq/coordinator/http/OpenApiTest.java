@@ -81,11 +81,11 @@ class OpenApiTest {
         checkExchange("GET /v1/changes/b/explanation?wait_ms=1", "", 200);
         checkExchange("POST /v1/queue/pause?control_version=0", "{'reason':'incident'}", 200);
         checkExchange("POST /v1/queue/resume?control_version=0", "", 409);
-        checkExchange("POST /v1/queue/resume", "", 200);
-        checkExchange("POST /v1/queue/budget", "{'budget':3}", 200);
+        checkExchange("POST /v1/queue/resume?control_version=1", "", 200);
+        checkExchange("POST /v1/queue/budget?control_version=2", "{'budget':3}", 200);
         checkExchange("POST /v1/workers/w/drain", "", 200);
-        checkExchange("POST /v1/workers/w/undrain", "", 200);
-        checkExchange("POST /v1/changes/b/urgency", "{'urgent':true}", 200);
+        checkExchange("POST /v1/workers/w/undrain?control_version=4", "", 200);
+        checkExchange("POST /v1/changes/b/urgency?control_version=5", "{'urgent':true}", 200);
         checkExchange("GET /v1/changes?state=pending&author=admin&target=x&limit=1", "", 200);
         checkExchange("POST /v1/changes/b/cancel", "", 200);
         checkExchange("GET /v1/changes/a", "", 200);

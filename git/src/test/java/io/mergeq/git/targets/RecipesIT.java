@@ -1,17 +1,17 @@
 package io.mergeq.git.targets;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import java.util.Map;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Maven and npm recipes with the real tools. The npm test is skipped unless {@code npm} is on the path. */
 class RecipesIT {
@@ -30,25 +30,35 @@ class RecipesIT {
 
     @Test
     void mavenModulesAreTargets() throws Exception {
-        writePom(".", "root", "<modules><module>libs</module><module>app/pom.xml</module></modules>"
-                + "<profiles><profile><id>extra</id><modules><module>extra</module></modules></profile></profiles>"
-                + "<dependencyManagement>" + formatDependency("app") + "</dependencyManagement>");
+        writePom(
+                ".",
+                "root",
+                "<modules><module>libs</module><module>app/pom.xml</module></modules>"
+                        + "<profiles><profile><id>extra</id><modules><module>extra</module></modules></profile></profiles>"
+                        + "<dependencyManagement>" + formatDependency("app") + "</dependencyManagement>");
         writePom("libs", "libs", "<modules><module>text</module><module>broken</module></modules>");
-        writePom("libs/text", "text", "<parent><groupId>example</groupId><artifactId>libs</artifactId><version>1</version></parent>");
-        writePom("libs/broken", "broken", "<build><plugins><plugin><groupId>example</groupId><artifactId>absent</artifactId><version>1</version>"
-                + "<executions><execution><goals><goal>run</goal></goals></execution></executions></plugin></plugins></build>");
+        writePom(
+                "libs/text",
+                "text",
+                "<parent><groupId>example</groupId><artifactId>libs</artifactId><version>1</version></parent>");
+        writePom(
+                "libs/broken",
+                "broken",
+                "<build><plugins><plugin><groupId>example</groupId><artifactId>absent</artifactId><version>1</version>"
+                        + "<executions><execution><goals><goal>run</goal></goals></execution></executions></plugin></plugins></build>");
         writePom("app", "app", formatDependency("text"));
         writePom("extra", "extra", "");
         writeFile("mvnw", "#!/bin/sh\nexec '" + CHECKOUT + "/mvnw' --offline \"$@\"\n");
         assertThat(directory.resolve("mvnw").toFile().setExecutable(true)).isTrue();
 
-        assertThat(readTargets("maven")).containsExactly(
-                new Target(".", List.of(), List.of()),
-                new Target("app", List.of("app"), List.of("libs/text")),
-                new Target("extra", List.of("extra"), List.of()),
-                new Target("libs", List.of("libs/pom.xml"), List.of()),
-                new Target("libs/broken", List.of("libs/broken"), List.of()),
-                new Target("libs/text", List.of("libs/text"), List.of("libs")));
+        assertThat(readTargets("maven"))
+                .containsExactly(
+                        new Target(".", List.of(), List.of()),
+                        new Target("app", List.of("app"), List.of("libs/text")),
+                        new Target("extra", List.of("extra"), List.of()),
+                        new Target("libs", List.of("libs/pom.xml"), List.of()),
+                        new Target("libs/broken", List.of("libs/broken"), List.of()),
+                        new Target("libs/text", List.of("libs/text"), List.of("libs")));
         assertBuildStatus("maven", "app", 0);
         assertBuildStatus("maven", "libs/broken", 1);
         writePom("libs/broken", "broken", "");
@@ -60,50 +70,64 @@ class RecipesIT {
         assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
         writePackage(".", "'name':'root','workspaces':['packages/*']");
         writePackage("packages/lib", "'name':'@example/lib','scripts':{'build':'touch built'}");
-        writePackage("packages/app", "'name':'app','devDependencies':{'@example/lib':'*'},'scripts':{'test':'test -e ../../node_modules/@example/lib/built'}");
+        writePackage(
+                "packages/app",
+                "'name':'app','devDependencies':{'@example/lib':'*'},'scripts':{'test':'test -e ../../node_modules/@example/lib/built'}");
         writePackage("packages/broken", "'name':'broken','scripts':{'test':'false'}");
         assertThat(runShell("npm install --package-lock-only")).isZero();
 
-        assertThat(readTargets("npm")).containsExactly(
-                new Target("packages/app", List.of("packages/app"), List.of("packages/lib")),
-                new Target("packages/broken", List.of("packages/broken"), List.of()),
-                new Target("packages/lib", List.of("packages/lib"), List.of()));
+        assertThat(readTargets("npm"))
+                .containsExactly(
+                        new Target("packages/app", List.of("packages/app"), List.of("packages/lib")),
+                        new Target("packages/broken", List.of("packages/broken"), List.of()),
+                        new Target("packages/lib", List.of("packages/lib"), List.of()));
         assertBuildStatus("npm", "packages/app", 0);
         assertBuildStatus("npm", "*", 1);
         assertThat(outputDirectory.resolve("failed-targets")).hasContent("packages/broken");
     }
 
     private List<Target> readTargets(String recipe) throws Exception {
-        assertThat(runShell("'" + CHECKOUT + "/recipes/" + recipe + ".py' targets")).isZero();
+        assertThat(runShell("'" + CHECKOUT + "/recipes/" + recipe + ".py' targets"))
+                .isZero();
         ObjectMapper mapper = new ObjectMapper();
-        return List.of(mapper.treeToValue(mapper.readTree(outputDirectory.resolve("output").toFile()).get("targets"), Target[].class));
+        return List.of(mapper.treeToValue(
+                mapper.readTree(outputDirectory.resolve("output").toFile()).get("targets"), Target[].class));
     }
 
     private void assertBuildStatus(String recipe, String target, int expectedStatus) throws Exception {
         Files.writeString(outputDirectory.resolve("targets"), target + "\n");
         int status = runShell("'" + CHECKOUT + "/recipes/" + recipe + ".py' build");
-        assertThat(status).as(Files.readString(outputDirectory.resolve("output"))).isEqualTo(expectedStatus);
+        assertThat(status)
+                .as(Files.readString(outputDirectory.resolve("output")))
+                .isEqualTo(expectedStatus);
     }
 
     private int runShell(String command) throws Exception {
-        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command).directory(directory.toFile())
-                .redirectErrorStream(true).redirectOutput(outputDirectory.resolve("output").toFile());
-        builder.environment().putAll(Map.of(
-                "MERGEQ_TARGETS_FILE", outputDirectory + "/targets",
-                "MERGEQ_FAILED_TARGETS_FILE", outputDirectory + "/failed-targets",
-                "npm_config_cache", outputDirectory + "/npm",
-                "npm_config_offline", "true",
-                "npm_config_update_notifier", "false"));
+        ProcessBuilder builder = new ProcessBuilder("sh", "-c", command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(outputDirectory.resolve("output").toFile());
+        builder.environment()
+                .putAll(Map.of(
+                        "MERGEQ_TARGETS_FILE", outputDirectory + "/targets",
+                        "MERGEQ_FAILED_TARGETS_FILE", outputDirectory + "/failed-targets",
+                        "npm_config_cache", outputDirectory + "/npm",
+                        "npm_config_offline", "true",
+                        "npm_config_update_notifier", "false"));
         return builder.start().waitFor();
     }
 
     private static String formatDependency(String artifactId) {
-        return "<dependencies><dependency><groupId>example</groupId><artifactId>" + artifactId + "</artifactId><version>1</version><type>pom</type></dependency></dependencies>";
+        return "<dependencies><dependency><groupId>example</groupId><artifactId>" + artifactId
+                + "</artifactId><version>1</version><type>pom</type></dependency></dependencies>";
     }
 
     private void writePom(String module, String artifactId, String content) throws IOException {
-        writeFile(module + "/pom.xml", "<project xmlns='http://maven.apache.org/POM/4.0.0'><modelVersion>4.0.0</modelVersion><groupId>example</groupId>"
-                + "<artifactId>" + artifactId + "</artifactId><version>1</version><packaging>pom</packaging>" + content + "</project>");
+        writeFile(
+                module + "/pom.xml",
+                "<project xmlns='http://maven.apache.org/POM/4.0.0'><modelVersion>4.0.0</modelVersion><groupId>example</groupId>"
+                        + "<artifactId>" + artifactId + "</artifactId><version>1</version><packaging>pom</packaging>"
+                        + content + "</project>");
     }
 
     private void writePackage(String workspace, String fields) throws IOException {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.mergeq.core.RulesVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -14,8 +15,11 @@ import java.util.zip.CheckedOutputStream;
 
 /** Frames a stored message: one byte of format version, the message, and the big-endian CRC-32C of both. */
 public final class Envelope {
-    /** The version of every stored format, including the history rows that a snapshot holds. */
-    public static final int FORMAT_VERSION = 1;
+    /** The version of log entries and queue snapshots, whose content the rules version governs. */
+    private static final int BASE_FORMAT_VERSION = 1;
+
+    /** A snapshot's manifest has the queue's rules version, so that a release without those rules refuses the snapshot. */
+    private static final int MAX_FORMAT_VERSION = RulesVersion.LATEST;
 
     private static final int VERSION_BYTES = 1;
     private static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -23,9 +27,13 @@ public final class Envelope {
     private Envelope() {}
 
     public static byte[] wrapMessage(MessageLite message) {
+        return wrapMessage(message, BASE_FORMAT_VERSION);
+    }
+
+    public static byte[] wrapMessage(MessageLite message, int formatVersion) {
         byte[] body = message.toByteArray();
         byte[] bytes = new byte[VERSION_BYTES + body.length + CHECKSUM_BYTES];
-        ByteBuffer buffer = ByteBuffer.wrap(bytes).put((byte) FORMAT_VERSION).put(body);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).put((byte) formatVersion).put(body);
         buffer.putInt(computeChecksum(bytes, buffer.position()));
         return bytes;
     }
@@ -49,7 +57,7 @@ public final class Envelope {
     /** Writes the envelope of the message that is the concatenation of {@code parts}, which are encoded one at a time. */
     static void writeMessageParts(Iterable<? extends MessageLite> parts, OutputStream output) throws IOException {
         CheckedOutputStream checkedOutput = new CheckedOutputStream(output, new CRC32C());
-        checkedOutput.write(FORMAT_VERSION);
+        checkedOutput.write(BASE_FORMAT_VERSION);
         for (MessageLite part : parts) {
             part.writeTo(checkedOutput);
         }
@@ -87,9 +95,9 @@ public final class Envelope {
     }
 
     private static void requireSupportedVersion(byte version, String sourceName) {
-        if (version != FORMAT_VERSION) {
+        if (version < BASE_FORMAT_VERSION || version > MAX_FORMAT_VERSION) {
             throw new StoredFormatException(sourceName + " has format version " + Byte.toUnsignedInt(version)
-                    + ", but this release reads only version " + FORMAT_VERSION);
+                    + ", but this release reads only versions up to " + MAX_FORMAT_VERSION);
         }
     }
 
