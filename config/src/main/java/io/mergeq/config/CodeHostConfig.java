@@ -57,6 +57,10 @@ public record CodeHostConfig(
         }
     }
 
+    public CodeHostConfig withCredentials(CodeHostCredentials newCredentials) {
+        return new CodeHostConfig(type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials);
+    }
+
     /** Returns the root of the REST API, without a trailing slash. */
     public URI getApiUrl() {
         if (type == Type.GITEA) {

@@ -156,4 +156,20 @@ public record CoordinatorConfig(
                 tls,
                 repository);
     }
+
+    public CoordinatorConfig withRepository(RepositoryConfig newRepository) {
+        return new CoordinatorConfig(
+                clusterId,
+                nodeId,
+                peers,
+                listenHost,
+                dataDirectory,
+                budget,
+                policy,
+                timings,
+                limits,
+                credentials,
+                tls,
+                Optional.of(newRepository));
+    }
 }

@@ -49,6 +49,10 @@ public record LandingConfig(
         }
     }
 
+    public LandingConfig withSigningKey(Path key) {
+        return new LandingConfig(mergeMethod, committer, Optional.of(key), minPushInterval, fenceRef);
+    }
+
     public static String parseCommitter(String text) {
         if (!text.matches("[^<>\\p{Cntrl}]+ <[^<>\\s\\p{Cntrl}]+>")) {
             throw new IllegalArgumentException("must have the form 'NAME <ADDRESS>', but was '" + text + "'");

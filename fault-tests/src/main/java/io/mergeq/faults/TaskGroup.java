@@ -13,12 +13,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Concurrent tasks that one thread starts and awaits. Closing the group interrupts those that still run. */
-final class TaskGroup implements AutoCloseable {
+public final class TaskGroup implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
     private final List<Future<Boolean>> tasks = new ArrayList<>();
 
-    void startTask(FaultInjector.Action task) {
+    public void startTask(FaultInjector.Action task) {
         tasks.add(completions.submit(() -> {
             task.run();
             return true;
@@ -26,7 +26,7 @@ final class TaskGroup implements AutoCloseable {
     }
 
     /** Waits for every task, or throws the first failure. */
-    void awaitTasks() throws IOException, InterruptedException {
+    public void awaitTasks() throws IOException, InterruptedException {
         for (int index = 0; index < tasks.size(); index++) {
             try {
                 completions.take().get();

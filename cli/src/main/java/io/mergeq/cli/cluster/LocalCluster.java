@@ -59,7 +59,7 @@ public final class LocalCluster {
         return new ClusterInspector(nodes, ClientConfig.load(directory.getClientConfigFile()));
     }
 
-    private static void stopNodes(List<LocalNode> selected) {
+    static void stopNodes(List<LocalNode> selected) {
         if (!signalAndWait(selected, ProcessHandle::destroy)
                 && !signalAndWait(selected, ProcessHandle::destroyForcibly)) {
             throw new CommandException(

@@ -6,6 +6,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.queue.ChangeId;
@@ -21,7 +22,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Accepts branches of the repository. {@code branches} is empty in a cluster with simulated builds. */
-record BranchRoutes(PendingChangeLimit pendingLimit, Optional<BranchService> branches) {
+record BranchRoutes(
+        PendingChangeLimit pendingLimit, Optional<BranchService> branches, Optional<CodeHostConfig> codeHost) {
     private static final long REPOSITORY_RETRY_AFTER_MS = 1_000;
 
     void registerRoutes(ApiRouter router) {
@@ -30,6 +32,13 @@ record BranchRoutes(PendingChangeLimit pendingLimit, Optional<BranchService> bra
 
     private SubmitResponse submitBranch(ApiCall call) {
         BranchSubmitRequest body = call.readBody(BranchSubmitRequest.class);
+        if (codeHost.isPresent()) {
+            throw new ApiException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "this queue lands only reviewed pull requests; open one on "
+                            + codeHost.get().url() + "/" + codeHost.get().repository() + " and add the label "
+                            + codeHost.get().label());
+        }
         BranchService service = branches.orElseThrow(
                 () -> ApiException.forField(
                         "ref",

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Reads one change from the queue or the history. An unknown id throws {@link ErrorCode#NOT_FOUND}. */
-record ChangeReader(QueueService service, boolean hasRepository) {
-    ChangeDetail readChange(ChangeId id) {
+public record ChangeReader(QueueService service, boolean hasRepository) {
+    public ChangeDetail readChange(ChangeId id) {
         ChangeDetail change = readChangeState(id);
         if (!hasRepository) {
             return change;

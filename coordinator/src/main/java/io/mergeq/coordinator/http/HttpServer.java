@@ -8,7 +8,7 @@ import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.OpenApiDocument;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.Limits;
+import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.auth.Authenticator;
 import io.mergeq.coordinator.auth.SignInLinks;
@@ -106,13 +106,10 @@ public final class HttpServer implements AutoCloseable {
         Supplier<Object> openApi = Suppliers.memoize(OpenApiDocument::createDocument);
         routes.get("/openapi.json", context -> Responses.writeJson(context, openApi.get()));
 
-        Limits limits = config.limits();
-        // The other half is for builds, requests in flight, the history buffer and the collector.
-        long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
-        PendingChangeLimit pendingLimit =
-                new PendingChangeLimit(service, limits.maxPendingChanges(), maxPendingBytes, System::nanoTime);
+        PendingChangeLimit pendingLimit = PendingChangeLimit.create(service, config.limits());
         new SubmissionRoutes(service, pendingLimit, branches.isPresent()).registerRoutes(router);
-        new BranchRoutes(pendingLimit, branches).registerRoutes(router);
+        new BranchRoutes(pendingLimit, branches, config.repository().flatMap(RepositoryConfig::codeHost))
+                .registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
         ChangeReader reader = new ChangeReader(service, branches.isPresent());

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.http;
 import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.config.Limits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.HeapSizes;
 import io.mergeq.core.queue.ChangeId;
@@ -18,7 +19,7 @@ import java.util.function.LongSupplier;
  * <p>Counting takes a linearizable read. To keep that round trip off most submissions, each read grants this
  * coordinator a small share of the free capacity for a short time.
  */
-final class PendingChangeLimit {
+public final class PendingChangeLimit {
     private static final int SHARE_DIVISOR = 16;
     private static final long GRANT_DURATION_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -40,6 +41,12 @@ final class PendingChangeLimit {
         this.nanoClock = nanoClock;
     }
 
+    public static PendingChangeLimit create(QueueService service, Limits limits) {
+        // The other half is for builds, requests in flight, the history buffer and the collector.
+        long maxPendingBytes = Runtime.getRuntime().maxMemory() / 2;
+        return new PendingChangeLimit(service, limits.maxPendingChanges(), maxPendingBytes, System::nanoTime);
+    }
+
     /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code submissions} that are new. */
     void admitSubmissions(List<Submission> submissions) {
         long byteCount = 0;
@@ -53,7 +60,7 @@ final class PendingChangeLimit {
     }
 
     /** Like {@link #admitSubmissions}, for a branch, whose size is unknown before its analysis. */
-    void admitBranch(ChangeId id) {
+    public void admitBranch(ChangeId id) {
         admitChanges(List.of(id), 0);
     }
 

@@ -62,8 +62,10 @@ public record PlantedRepository(Path directory, List<PlantedBranch> branches) {
         initialFiles.putAll(Map.of("check.sh", CHECK_SCRIPT, "build.sh", BUILD_SCRIPT));
         StringBuilder commands = new StringBuilder(formatCommit(MAINLINE, null, initialFiles));
         for (PlantedBranch branch : generator.getBranches()) {
-            commands.append(
-                    formatCommit(branch.name(), Objects.requireNonNullElse(branch.parent(), MAINLINE), branch.files()));
+            commands.append(formatCommit(
+                    branch.name(),
+                    "refs/heads/" + Objects.requireNonNullElse(branch.parent(), MAINLINE),
+                    branch.files()));
         }
         Git git = new Git(Files.createDirectories(directory));
         git.runCommand("init", "--bare", "--initial-branch=" + MAINLINE);
@@ -82,11 +84,12 @@ public record PlantedRepository(Path directory, List<PlantedBranch> branches) {
         return build.endsWith("0");
     }
 
-    private static String formatCommit(String branch, @Nullable String parent, Map<String, String> files) {
+    /** Returns the input of {@code git fast-import} for one commit on the revision {@code parent}. */
+    public static String formatCommit(String branch, @Nullable String parent, Map<String, String> files) {
         StringBuilder command = new StringBuilder("commit refs/heads/" + branch + "\n")
                 .append("committer Test Author <author@example.com> 1700000000 +0000\n")
                 .append(formatData("Apply " + branch))
-                .append(parent == null ? "" : "from refs/heads/" + parent + "\n");
+                .append(parent == null ? "" : "from " + parent + "\n");
         files.forEach((path, content) -> command.append(
                 content.isEmpty() ? "D " + path + "\n" : "M 644 inline " + path + "\n" + formatData(content)));
         return command.append('\n').toString();
