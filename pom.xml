@@ -14,6 +14,7 @@
     <module>config</module>
     <module>sandbox</module>
     <module>git</module>
+    <module>codehost</module>
     <module>event-loop</module>
     <module>protocol</module>
     <module>replication</module>

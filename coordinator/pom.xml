@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.mergeq</groupId>
+      <artifactId>mergeq-codehost</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.mergeq</groupId>
       <artifactId>mergeq-git</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,0 +1,50 @@
+package io.mergeq.codehost;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+/** The reviews and checks that the default branch requires. Hosts do not apply them to mergeq's pushes. */
+public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks) {
+    /** Requires that at least one check satisfies {@code matcher}, and that all such checks have passed. */
+    public record RequiredCheck(String name, Predicate<Check> matcher) {}
+
+    /** The latest approval or request for changes of a reviewer whom the host counts. */
+    public record Review(String user, boolean approved, String commit) {}
+
+    /**
+     * The latest result of a check on the head commit.
+     *
+     * @param appId the GitHub App that reported it, or 0
+     */
+    public record Check(String name, long appId, CommitStatus.State state) {}
+
+    /**
+     * Describes the first requirement that is not met, or returns null.
+     *
+     * @param fromFork whether users without write permission can move the head; one approval is then always required
+     */
+    public @Nullable String findUnmetRequirement(String headCommit, boolean fromFork, List<Review> reviews, List<Check> checks) {
+        for (Review review : reviews) {
+            if (!review.approved()) {
+                return review.user() + " has requested changes";
+            }
+        }
+        int requiredCount = Math.max(approvalCount, fromFork ? 1 : 0);
+        long actualCount = reviews.stream().filter(review -> review.commit().equals(headCommit)).map(Review::user).distinct().count();
+        if (actualCount < requiredCount) {
+            return "the latest commit has " + actualCount + " of " + requiredCount + " required approvals";
+        }
+        for (RequiredCheck required : requiredChecks) {
+            List<Check> matches = checks.stream().filter(required.matcher()).toList();
+            if (matches.isEmpty() && !required.name().equals(CodeHost.STATUS_NAME)) {
+                return "required check " + required.name() + " has not started";
+            }
+            for (Check check : matches) {
+                if (check.state() != CommitStatus.State.SUCCESS) {
+                    return "required check " + check.name() + (check.state() == CommitStatus.State.PENDING ? " has not finished" : " has failed");
+                }
+            }
+        }
+        return null;
+    }
+}

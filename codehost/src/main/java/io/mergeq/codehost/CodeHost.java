@@ -1,0 +1,66 @@
+package io.mergeq.codehost;
+
+import io.mergeq.config.Token;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.net.URI;
+/**
+ * The pull requests of one repository. Implementations are thread-safe. Methods block, and throw a
+ * {@link CodeHostException} if the host is unavailable, refuses the request or limits its rate.
+ */
+public interface CodeHost {
+    /** The name of the status that mergeq sets. It never counts as a required check. */
+    String STATUS_NAME = "mergeq";
+
+    /**
+     * How {@link #readPullRequests} may be called continuously within the host's rate limits.
+     *
+     * @param minInterval the minimum time between the calls of one thread
+     */
+    record ReadLimits(int batchSize, int threadCount, Duration minInterval) {}
+
+    ReadLimits getReadLimits();
+
+    /** Returns the name of the branch on which the queue lands. */
+    String getDefaultBranch();
+
+    /** Returns {@code USER:PASSWORD} for git over HTTP. It is valid for at least 15 minutes. */
+    String getGitCredentials();
+
+    /** Maps the number of each open, labelled pull request to a value that most of its modifications change. */
+    Map<Long, String> listLabelledVersions();
+
+    /** Reads the current state of the pull requests with {@code numbers}, and omits those that do not exist. */
+    Map<Long, PullRequest> readPullRequests(List<Long> numbers);
+
+    /** Sets mergeq's status on the head commit. */
+    void setStatus(PullRequest pullRequest, CommitStatus status);
+
+    /** Returns whether the rate limits leave room for a write that can be omitted, such as a new estimate. */
+    boolean hasSpareWriteCapacity();
+
+    /** Adds a comment with {@code markdown}, unless one with the same {@code key} exists. */
+    void addCommentOnce(long number, String key, String markdown);
+
+    void removeLabel(long number);
+
+    /** Makes the pull request target the default branch. */
+    void retargetPullRequest(long number);
+
+    /**
+     * Ends an open pull request whose head commit has landed as {@code landedCommit}.
+     *
+     * @return false if the call must be repeated after the pull request has been read again
+     */
+    boolean markMerged(PullRequest pullRequest, String landedCommit);
+
+    /**
+     * Returns what the repository needs for the queue to work.
+     *
+     * @param administratorToken the token of a repository administrator, for settings that mergeq's account cannot access
+     * @param webhookUrls the URLs that should receive webhooks; a host with a single webhook uses the first
+     */
+    List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls);
+}

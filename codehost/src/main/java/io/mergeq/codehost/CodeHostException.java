@@ -1,0 +1,22 @@
+package io.mergeq.codehost;
+
+/** A request to the code host failed, or was not sent because of a rate limit. */
+public final class CodeHostException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int httpStatus;
+
+    public CodeHostException(String message) {
+        this(message, 0);
+    }
+
+    public CodeHostException(String message, int httpStatus) {
+        super(message);
+        this.httpStatus = httpStatus;
+    }
+
+    /** Returns the status of the response, or 0 if there was none. */
+    public int getHttpStatus() {
+        return httpStatus;
+    }
+}

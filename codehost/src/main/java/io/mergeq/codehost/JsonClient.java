@@ -1,0 +1,150 @@
+package io.mergeq.codehost;
+
+import java.util.ArrayList;
+import com.google.common.base.Ascii;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.util.List;
+import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.net.URI;
+import java.net.URLEncoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * Sends requests that share one rate limit. After the host has reported that limit, requests fail without being sent until
+ * the time that it named. Nothing is retried, and redirects are not followed. Thread-safe.
+ */
+public final class JsonClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final int MAX_CONCURRENT_REQUESTS = 16;
+    private static final int MAX_ERROR_LENGTH = 300;
+    private static final long DEFAULT_RATE_LIMIT_DELAY_S = 60;
+    private static final long MAX_RATE_LIMIT_DELAY_S = 3_600;
+    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+
+    private final String baseUrl;
+    private final Supplier<String> bearerToken;
+    private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
+    private final AtomicLong blockedUntilMs = new AtomicLong();
+
+    public JsonClient(String baseUrl, Supplier<String> bearerToken) {
+        this.baseUrl = baseUrl;
+        this.bearerToken = bearerToken;
+    }
+
+    /** Percent-encodes {@code text} as a path segment or a query value. */
+    public static String encodeText(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    public JsonNode getJson(String path) {
+        return sendJson("GET", path, null);
+    }
+
+    /** Like {@link #getJson}, but returns empty for status 404. */
+    public Optional<JsonNode> findJson(String path) {
+        HttpResponse<String> response = sendRequest("GET", path, null);
+        return response.statusCode() == 404 ? Optional.empty() : Optional.of(parseBody(response));
+    }
+
+    public JsonNode sendJson(String method, String path, @Nullable Object body) {
+        return parseBody(sendRequest(method, path, body));
+    }
+
+    /** Reads every page of the array at {@code path}, whose query already requests {@code pageSize} elements. */
+    public List<JsonNode> listPages(String path, int pageSize) {
+        return listPages(path, pageSize, "");
+    }
+
+    /** Like {@link #listPages(String, int)}, for an array at {@code pointer} in each response. */
+    public List<JsonNode> listPages(String path, int pageSize, String pointer) {
+        List<JsonNode> elements = new ArrayList<>();
+        for (long page = 1; ; page++) {
+            HttpResponse<String> response = sendRequest("GET", path + "&page=" + page, null);
+            JsonNode array = parseBody(response).at(pointer);
+            array.forEach(elements::add);
+            // Gitea removes the elements that the caller may not see after it has selected a page.
+            if (array.size() < pageSize && page * pageSize >= findLongHeader(response, "X-Total-Count").orElse(0L)) {
+                return elements;
+            }
+        }
+    }
+
+    private HttpResponse<String> sendRequest(String method, String path, @Nullable Object body) {
+        if (System.currentTimeMillis() < blockedUntilMs.get()) {
+            throw new CodeHostException("the rate limit of " + baseUrl + " is exhausted until " + Instant.ofEpochMilli(blockedUntilMs.get()));
+        }
+        HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path))
+                .header("Authorization", "Bearer " + bearerToken.get())
+                .header("Accept", "application/json")
+                .header("Content-Type", "application/json")
+                .header("User-Agent", "mergeq")
+                .method(method, body == null ? HttpRequest.BodyPublishers.noBody()
+                        : HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body).toString()))
+                .build();
+        requestPermits.acquireUninterruptibly();
+        // The timeout of an HttpRequest would not cover the response body.
+        Future<HttpResponse<String>> pendingResponse = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        try {
+            HttpResponse<String> response = pendingResponse.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            findRateLimitDelayS(response).ifPresent(delayS -> blockedUntilMs.accumulateAndGet(
+                    System.currentTimeMillis() + 1_000 * Math.min(delayS, MAX_RATE_LIMIT_DELAY_S), Math::max));
+            return response;
+        } catch (ExecutionException e) {
+            throw new CodeHostException(describeRequest(request) + " failed: " + e.getCause());
+        } catch (TimeoutException e) {
+            throw new CodeHostException(describeRequest(request) + " exceeded its timeout of " + TIMEOUT.toSeconds() + " s");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CodeHostException(describeRequest(request) + " was interrupted");
+        } finally {
+            pendingResponse.cancel(true);
+            requestPermits.release();
+        }
+    }
+
+    private static Optional<Long> findRateLimitDelayS(HttpResponse<String> response) {
+        Optional<Long> retryAfterS = findLongHeader(response, "Retry-After");
+        if (retryAfterS.isPresent()) {
+            return retryAfterS;
+        }
+        if (findLongHeader(response, "X-RateLimit-Remaining").orElse(1L) == 0) {
+            return findLongHeader(response, "X-RateLimit-Reset").map(resetS -> resetS - Instant.now().getEpochSecond());
+        }
+        boolean limited = response.statusCode() == 429 || (response.statusCode() == 403 && response.body().contains("rate limit"));
+        return limited ? Optional.of(DEFAULT_RATE_LIMIT_DELAY_S) : Optional.empty();
+    }
+
+    private static Optional<Long> findLongHeader(HttpResponse<String> response, String name) {
+        return response.headers().firstValue(name).map(Longs::tryParse);
+    }
+
+    private static JsonNode parseBody(HttpResponse<String> response) {
+        if (response.statusCode() / 100 != 2) {
+            throw new CodeHostException(describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
+                    + Ascii.truncate(response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."), response.statusCode());
+        }
+        try {
+            return Json.MAPPER.readTree(response.body());
+        } catch (JsonProcessingException e) {
+            throw new CodeHostException(describeRequest(response.request()) + " returned a body that is not JSON");
+        }
+    }
+
+    private static String describeRequest(HttpRequest request) {
+        return request.method() + " " + request.uri();
+    }
+}

@@ -1,0 +1,43 @@
+package io.mergeq.codehost;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * A setting of the repository that the queue needs.
+ *
+ * @param description the expected state, worded so that an administrator can establish it
+ * @param repair establishes that state; null if only a person can
+ */
+public record SetupRequirement(String description, BooleanSupplier check, @Nullable Runnable repair) {
+    /** What {@link #evaluate} found. */
+    public enum State {
+        OK,
+        /** It was missing, and has been repaired. */
+        CONFIGURED,
+        MISSING,
+        /** The host did not answer the check. */
+        UNKNOWN
+    }
+
+    /** The state of a requirement, and the error of a failed check or repair. */
+    public record Result(String requirement, State state, @Nullable String error) {
+        public boolean isSatisfied() {
+            return state == State.OK || state == State.CONFIGURED;
+        }
+    }
+
+    /** Checks the requirement, and if {@code repairs} is set, repairs it where possible. */
+    public Result evaluate(boolean repairs) {
+        State state = State.UNKNOWN;
+        try {
+            state = check.getAsBoolean() ? State.OK : State.MISSING;
+            if (state == State.MISSING && repairs && repair != null) {
+                repair.run();
+                state = check.getAsBoolean() ? State.CONFIGURED : State.MISSING;
+            }
+            return new Result(description, state, null);
+        } catch (CodeHostException e) {
+            return new Result(description, state, e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.mergeq.codehost;
+
+import io.mergeq.config.Token;
+import java.util.Map;
+import java.net.URI;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * What a webhook says may have changed. It only causes a read, so its loss, repetition or delay cannot cause a wrong state.
+ * Gitea and GitHub use the same signature header and the same fields.
+ *
+ * @param number the pull request, or 0
+ * @param labelled whether the pull request had the queue's label
+ * @param commit the commit whose check has changed, or empty
+ */
+public record WebhookHint(long number, boolean labelled, String commit) {
+    /** The path on which coordinators receive webhooks. */
+    public static final String PATH = "/webhooks/code-host";
+
+    public static final String SIGNATURE_HEADER = "X-Hub-Signature-256";
+
+    /** Returns the settings of a webhook. Hosts never return its secret, so a digest in the URL reveals an outdated one. */
+public static Map<String, String> createWebhookSettings(URI url, Token secret) {
+return Map.of("url", url + "?secret_id=" + secret.computeHash().hex().substring(0, 8), "content_type", "json", "secret", secret.value());
+}
+
+/** Returns the value of {@link #SIGNATURE_HEADER} for {@code body}. */
+    public static String computeSignature(Token secret, byte[] body) {
+        return "sha256=" + Hashing.hmacSha256(secret.value().getBytes(UTF_8)).hashBytes(body);
+    }
+
+    public static boolean isAuthentic(Token secret, byte[] body, @Nullable String signature) {
+        return signature != null && MessageDigest.isEqual(computeSignature(secret, body).getBytes(UTF_8), signature.getBytes(UTF_8));
+    }
+
+    /** Parses the JSON {@code body} of any event. Events about mergeq's own status name no commit. */
+    public static WebhookHint parse(byte[] body, String label) throws IOException {
+        JsonNode event = Json.MAPPER.readTree(body);
+        JsonNode pullRequest = event.path("pull_request");
+        JsonNode checkRun = event.path("check_run");
+        boolean ownStatus = checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);
+        return new WebhookHint(pullRequest.path("number").asLong(),
+                Json.containsName(pullRequest.path("labels"), label),
+                ownStatus ? "" : checkRun.path("head_sha").asText(event.path("sha").asText()));
+    }
+}

@@ -1,0 +1,50 @@
+package io.mergeq.codehost.gitea;
+
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.Token;
+import java.time.Duration;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+/** The REST API of one Gitea repository, as one account uses it. */
+final class GiteaApi {
+    /** Resolves paths against the root of the API. */
+    final JsonClient server;
+
+    /** Resolves paths against the repository. */
+    final JsonClient repository;
+
+    private final Supplier<Integer> pageSize;
+
+    GiteaApi(CodeHostConfig config, Token token) {
+        server = new JsonClient(config.getApiUrl().toString(), token::value);
+        repository = new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value);
+        pageSize = Suppliers.memoizeWithExpiration(
+                () -> Json.requireValue(server.getJson("/settings/api"), "/max_response_items").asInt(), Duration.ofMinutes(1));
+    }
+
+    /** Reads every page of the repository's array at {@code path}. */
+    List<JsonNode> listPages(String path) {
+        return listPages(path, "");
+    }
+
+    List<JsonNode> listPages(String path, String pointer) {
+        int limit = pageSize.get();
+        return repository.listPages(path + (path.contains("?") ? "&" : "?") + "limit=" + limit, limit, pointer);
+    }
+
+    String readDefaultBranch() {
+        return Json.requireValue(repository.getJson(""), "/default_branch").asText();
+    }
+
+    static String formatBranchPath(String branch) {
+        return "/branches/" + JsonClient.encodeText(branch);
+    }
+
+    static String formatProtectionPath(String ruleName) {
+        return "/branch_protections/" + JsonClient.encodeText(ruleName);
+    }
+}

@@ -1,0 +1,120 @@
+package io.mergeq.codehost.gitea;
+
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.codehost.Comments;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.LandingConfig;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.Token;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.util.function.Function;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.net.URI;
+/** A Gitea repository, accessed with the token of an account that has write permission. */
+public final class GiteaHost implements CodeHost {
+    private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO);
+
+    private final CodeHostConfig config;
+    private final LandingConfig landing;
+    private final Token token;
+    private final GiteaApi api;
+    private final GiteaReader reader;
+
+    public GiteaHost(CodeHostConfig config, LandingConfig landing) {
+        this.config = config;
+        this.landing = landing;
+        this.token = ((CodeHostCredentials.AccessToken) config.credentials()).token();
+        this.api = new GiteaApi(config, token);
+        this.reader = new GiteaReader(api, config.label());
+    }
+
+    @Override
+    public ReadLimits getReadLimits() {
+        return READ_LIMITS;
+    }
+
+    @Override
+    public String getDefaultBranch() {
+        return reader.getDefaultBranch();
+    }
+
+    @Override
+    public String getGitCredentials() {
+        // Gitea ignores the user name if the password is a token.
+        return "mergeq:" + JsonClient.encodeText(token.value());
+    }
+
+    @Override
+    public Map<Long, String> listLabelledVersions() {
+        // Unlike /pulls, /issues runs no git command. It ignores the filter if the label does not exist.
+        return api.listPages("/issues?type=pulls&state=open&labels=" + JsonClient.encodeText(config.label())).stream()
+                .filter(issue -> Json.containsName(issue.path("labels"), config.label()))
+                .collect(Collectors.toMap(issue -> issue.path("number").asLong(), issue -> issue.path("updated_at").asText(), (earlier, later) -> later));
+    }
+
+    @Override
+    public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
+        return numbers.stream().flatMap(number -> reader.readPullRequest(number).stream())
+                .collect(Collectors.toMap(PullRequest::number, Function.identity()));
+    }
+
+    @Override
+    public void setStatus(PullRequest pullRequest, CommitStatus status) {
+        api.repository.sendJson("POST", "/statuses/" + pullRequest.headCommit(), Map.of(
+                "context", STATUS_NAME, "state", GiteaReader.formatState(status.state()),
+                "description", status.description(), "target_url", status.url()));
+    }
+
+    @Override
+    public boolean hasSpareWriteCapacity() {
+        return true;
+    }
+
+    @Override
+    public void addCommentOnce(long number, String key, String markdown) {
+        String path = "/issues/" + number + "/comments";
+        if (!Comments.containsKey(api.repository.getJson(path), key)) {
+            api.repository.sendJson("POST", path, Comments.createRequestBody(key, markdown));
+        }
+    }
+
+    @Override
+    public void removeLabel(long number) {
+        String path = "/issues/" + number + "/labels";
+        for (JsonNode label : api.repository.getJson(path)) {
+            if (label.path("name").asText().equals(config.label())) {
+                api.repository.sendJson("DELETE", path + "/" + label.path("id").asLong(), null);
+            }
+        }
+    }
+
+    @Override
+    public void retargetPullRequest(long number) {
+        api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+    }
+
+    @Override
+    public boolean markMerged(PullRequest pullRequest, String landedCommit) {
+        String path = "/pulls/" + pullRequest.number();
+        // Gitea ignores head_commit_id in a manual merge, so the head is compared as late as possible.
+        if (!api.repository.getJson(path).at("/head/sha").asText().equals(pullRequest.headCommit())) {
+            return false;
+        }
+        api.repository.sendJson("POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
+        return true;
+    }
+
+    @Override
+    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
+        return new GiteaSetup(config, landing, api, new GiteaApi(config, administratorToken.orElse(token))).listRequirements(webhookUrls);
+    }
+}

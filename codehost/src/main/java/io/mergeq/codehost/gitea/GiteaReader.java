@@ -1,0 +1,128 @@
+package io.mergeq.codehost.gitea;
+
+import io.mergeq.codehost.BranchRules;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.PullRequest;
+import java.util.ArrayList;
+import com.google.common.base.Ascii;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.time.Duration;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+/** Reads pull requests from Gitea, with four requests for a labelled one. Thread-safe. */
+final class GiteaReader {
+    /** How long an edit of the branch protection or of a user's permission can go unnoticed. */
+    private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(2);
+
+    private final GiteaApi api;
+    private final String label;
+    private final Supplier<GiteaRules> rules;
+    private final Supplier<Set<String>> writers;
+
+    GiteaReader(GiteaApi api, String label) {
+        this.api = api;
+        this.label = label;
+        this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api), SETTINGS_MAX_AGE);
+        // Only administrators may read another user's permission, but the possible assignees are the writers.
+        this.writers = Suppliers.memoizeWithExpiration(() -> Json.streamElements(api.repository.getJson("/assignees"))
+                .map(user -> user.path("login").asText()).collect(Collectors.toSet()), SETTINGS_MAX_AGE);
+    }
+
+    String getDefaultBranch() {
+        return rules.get().defaultBranch();
+    }
+
+    Optional<PullRequest> readPullRequest(long number) {
+        Optional<JsonNode> pull = api.repository.findJson("/pulls/" + number);
+        if (pull.isEmpty()) {
+            // This throws if status 404 came from a proxy or from a loss of access, which must not cancel a change.
+            api.readDefaultBranch();
+        }
+        return pull.map(json -> readDetails(number, json));
+    }
+
+    private PullRequest readDetails(long number, JsonNode pull) {
+        boolean open = Json.requireValue(pull, "/state").asText().equals("open");
+        String headCommit = pull.at("/head/sha").asText();
+        String headBranch = findHeadBranch(pull);
+        List<JsonNode> statuses = headCommit.isEmpty() ? List.of() : api.listPages("/commits/" + headCommit + "/status", "/statuses");
+        PullRequest.LabelEvent labelEvent = open && Json.containsName(pull.path("labels"), label) ? readLabelEvent(number) : null;
+        return new PullRequest(number, pull.path("html_url").asText(), pull.path("title").asText(), open,
+                pull.path("draft").asBoolean(), readBaseBranch(pull.path("base")), headBranch, headCommit, labelEvent,
+                labelEvent == null ? null : findUnmetRequirement(number, headCommit, headBranch == null, statuses),
+                statuses.stream().filter(GiteaReader::isOwnStatus).findFirst()
+                    .map(status -> new CommitStatus(parseState(status), status.path("description").asText(), status.path("target_url").asText()))
+                    .orElse(null));
+    }
+
+    /** Readers can push to {@code refs/for/BRANCH}, which creates a pull request whose head is not a branch. */
+    private static @Nullable String findHeadBranch(JsonNode pull) {
+        String ref = pull.at("/head/ref").asText();
+        return pull.at("/head/repo_id").equals(pull.at("/base/repo_id")) && !ref.startsWith("refs/") ? ref : null;
+    }
+
+    private PullRequest.BaseBranch readBaseBranch(JsonNode base) {
+        String name = base.path("ref").asText();
+        boolean isProtected = name.equals(getDefaultBranch()) || api.repository.findJson(GiteaApi.formatBranchPath(name))
+                .map(branch -> branch.path("protected").asBoolean()).orElse(false);
+        return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
+    }
+
+    private PullRequest.@Nullable LabelEvent readLabelEvent(long number) {
+        // Without a page number, Gitea returns the whole timeline. The body of a label's addition is "1".
+        return Json.streamElements(api.repository.getJson("/issues/" + number + "/timeline"))
+                .filter(event -> event.at("/label/name").asText().equals(label) && event.path("body").asText().equals("1"))
+                .max(Comparator.comparingLong(event -> event.path("id").asLong()))
+                .map(event -> {
+                    String user = event.at("/user/login").asText();
+                    return new PullRequest.LabelEvent(event.path("id").asText(), user, writers.get().contains(user));
+                })
+                .orElse(null);
+    }
+
+    private @Nullable String findUnmetRequirement(long number, String headCommit, boolean fromFork, List<JsonNode> statuses) {
+        GiteaRules protection = rules.get();
+        List<BranchRules.Review> reviews = new ArrayList<>();
+        for (JsonNode review : api.listPages("/pulls/" + number + "/reviews")) {
+            // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
+            if (!review.path("official").asBoolean() || review.path("dismissed").asBoolean()) {
+                continue;
+            }
+            String state = review.path("state").asText();
+            String reviewer = review.at("/user/login").asText(review.at("/team/name").asText());
+            if (state.equals("APPROVED") || state.equals("REQUEST_CHANGES")) {
+                reviews.add(new BranchRules.Review(reviewer, state.equals("APPROVED"), review.path("commit_id").asText()));
+            } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
+                return "the requested review by " + reviewer + " is missing";
+            }
+        }
+        List<BranchRules.Check> checks = statuses.stream().filter(status -> !isOwnStatus(status))
+                .map(status -> new BranchRules.Check(status.path("context").asText(), 0, parseState(status))).toList();
+        return protection.rules().findUnmetRequirement(headCommit, fromFork, reviews, checks);
+    }
+
+    private static boolean isOwnStatus(JsonNode status) {
+        return status.path("context").asText().equals(CodeHost.STATUS_NAME);
+    }
+
+    private static CommitStatus.State parseState(JsonNode status) {
+        return switch (status.path("status").asText()) {
+            case "pending" -> CommitStatus.State.PENDING;
+            case "success", "skipped" -> CommitStatus.State.SUCCESS;
+            case "error" -> CommitStatus.State.CANCELLED;
+            default -> CommitStatus.State.FAILURE;
+        };
+    }
+
+    static String formatState(CommitStatus.State state) {
+        return state == CommitStatus.State.CANCELLED ? "error" : Ascii.toLowerCase(state.name());
+    }
+}

@@ -1,0 +1,90 @@
+package io.mergeq.codehost.github;
+
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
+import java.util.Base64;
+import java.time.Duration;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Obtains the tokens of a GitHub App for one repository. Thread-safe. */
+final class AppAuthenticator {
+    /** An installation token is valid for one hour. */
+    private static final Duration TOKEN_REUSE_TIME = Duration.ofMinutes(40);
+
+    /** GitHub accepts a JWT that expires within 10 minutes, and recommends this allowance for clock drift. */
+    private static final long CLOCK_DRIFT_S = 60;
+
+    private static final long JWT_LIFETIME_S = 480;
+
+    private final CodeHostConfig config;
+    private final int appId;
+    private final PrivateKey privateKey;
+    private final JsonClient appClient;
+    private final Supplier<String> installationToken = Suppliers.memoizeWithExpiration(this::createInstallationToken, TOKEN_REUSE_TIME);
+
+    AppAuthenticator(CodeHostConfig config) {
+        CodeHostCredentials.App app = (CodeHostCredentials.App) config.credentials();
+        this.config = config;
+        this.appId = app.id();
+        this.privateKey = app.readPrivateKey();
+        this.appClient = new JsonClient(config.getApiUrl().toString(), this::createJwt);
+    }
+
+    int getAppId() {
+        return appId;
+    }
+
+    /** Returns the client for the routes that authenticate the App itself, and not its installation. */
+    JsonClient getAppClient() {
+        return appClient;
+    }
+
+    String getInstallationToken() {
+        return installationToken.get();
+    }
+
+    JsonNode readInstallation() {
+        return appClient.findJson("/repos/" + config.repository() + "/installation")
+                .orElseThrow(() -> new CodeHostException("GitHub App " + appId + " is not installed on " + config.repository(), 404));
+    }
+
+    private String createInstallationToken() {
+        String name = config.repository().substring(config.repository().indexOf('/') + 1);
+        JsonNode response = appClient.sendJson("POST", "/app/installations/" + readInstallation().path("id").asLong() + "/access_tokens",
+                Map.of("repositories", List.of(name)));
+        return Json.requireValue(response, "/token").asText();
+    }
+
+    private String createJwt() {
+        long nowS = Instant.now().getEpochSecond();
+        String content = encodeJson(Map.of("alg", "RS256", "typ", "JWT")) + "."
+                + encodeJson(Map.of("iss", appId, "iat", nowS - CLOCK_DRIFT_S, "exp", nowS + JWT_LIFETIME_S));
+        try {
+            Signature signature = Signature.getInstance("SHA256withRSA");
+            signature.initSign(privateKey);
+            signature.update(content.getBytes(UTF_8));
+            return content + "." + encodeBytes(signature.sign());
+        } catch (GeneralSecurityException e) {
+            throw new CodeHostException("app_private_key is not a usable RSA key: " + e.getMessage());
+        }
+    }
+
+    private static String encodeJson(Map<String, Object> fields) {
+        return encodeBytes(Json.MAPPER.valueToTree(fields).toString().getBytes(UTF_8));
+    }
+
+    private static String encodeBytes(byte[] bytes) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+}

@@ -1,0 +1,158 @@
+package io.mergeq.codehost.github;
+
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.Comments;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.LandingConfig;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.Token;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.base.Ascii;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.net.URI;
+/**
+ * A GitHub repository, accessed as a GitHub App. It stays within the smallest limits of an installation: 5,000 REST requests
+ * and 5,000 GraphQL points an hour, and 80 content-creating requests a minute and 500 an hour.
+ */
+public final class GitHubHost implements CodeHost {
+    /** Keeps within GitHub's recommended maximum of 6 pushes a minute. */
+    public static final Duration MIN_PUSH_INTERVAL = Duration.ofSeconds(11);
+
+    /** At most 1,200 batches an hour, each for one point, and one more if it reads permissions. */
+    private static final ReadLimits READ_LIMITS = new ReadLimits(GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3));
+
+    private static final int MAX_WRITES_PER_MINUTE = 72;
+    private static final int RESERVED_WRITES_PER_MINUTE = 24;
+    private static final int MAX_COMMENTS_PER_HOUR = 400;
+
+    /** How long GitHub may take to notice that a pushed merge commit contains a pull request. */
+    private static final Duration MERGE_DETECTION_TIMEOUT = Duration.ofMinutes(10);
+
+    private final CodeHostConfig config;
+    private final LandingConfig landing; private final GitHubApi api;
+    private final GitHubReader reader;
+    private final SlidingWindowLimit writeLimit = new SlidingWindowLimit(MAX_WRITES_PER_MINUTE, Duration.ofMinutes(1));
+    private final SlidingWindowLimit commentLimit = new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1));
+private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder().expireAfterAccess(MERGE_DETECTION_TIMEOUT).build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
+
+    public GitHubHost(CodeHostConfig config, LandingConfig landing) { this.landing = landing;
+        this.config = config;
+        this.api = new GitHubApi(config);
+        this.reader = new GitHubReader(api, config.label());
+    }
+
+    @Override
+    public ReadLimits getReadLimits() {
+        return READ_LIMITS;
+    }
+
+    @Override
+    public String getDefaultBranch() {
+        return reader.getDefaultBranch();
+    }
+
+    @Override
+    public String getGitCredentials() {
+        return "x-access-token:" + JsonClient.encodeText(api.app.getInstallationToken());
+    }
+
+    @Override
+    public Map<Long, String> listLabelledVersions() {
+        return reader.listLabelledVersions();
+    }
+
+    @Override
+    public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
+        return Lists.partition(numbers, GitHubReader.BATCH_SIZE).stream().flatMap(batch -> reader.readBatch(batch).stream())
+                .collect(Collectors.toMap(PullRequest::number, Function.identity()));
+    }
+
+    @Override
+    public void setStatus(PullRequest pullRequest, CommitStatus status) {
+        Map<String, Object> fields = new HashMap<>(Map.of("name", STATUS_NAME, "details_url", status.url(),
+                "output", Map.of("title", status.description(), "summary", "See [the merge queue](" + status.url() + ").")));
+        fields.putAll(status.state() == CommitStatus.State.PENDING ? Map.of("status", "in_progress")
+                : Map.of("status", "completed", "conclusion", Ascii.toLowerCase(status.state().name())));
+        Long checkRunId = reader.findCheckRunId(pullRequest.headCommit());
+        // A completed check run cannot be reopened, but a new one with the same name replaces it.
+        if (checkRunId != null && pullRequest.hasPendingStatus()) {
+            sendWrite("PATCH", "/check-runs/" + checkRunId, fields);
+        } else {
+            fields.put("head_sha", pullRequest.headCommit());
+            sendWrite("POST", "/check-runs", fields);
+        }
+    }
+
+    @Override
+    public boolean hasSpareWriteCapacity() {
+        return writeLimit.countRemaining() > RESERVED_WRITES_PER_MINUTE;
+    }
+
+    /** Omits the comment beyond the hourly limit. The check run has the same reason and link. */
+    @Override
+    public void addCommentOnce(long number, String key, String markdown) {
+        String path = "/issues/" + number + "/comments";
+        if (writeLimit.countRemaining() == 0) {
+            throw createWriteLimitError();
+        }
+        if (commentLimit.tryAcquire() && !Comments.containsKey(api.listPages(path), key)) {
+            sendWrite("POST", path, Comments.createRequestBody(key, markdown));
+        }
+    }
+
+    @Override
+    public void removeLabel(long number) {
+        sendWrite("DELETE", "/issues/" + number + "/labels/" + JsonClient.encodeText(config.label()), null);
+    }
+
+    @Override
+    public void retargetPullRequest(long number) {
+        // Landing waits for this write, so it may use the margin between MAX_WRITES_PER_MINUTE and GitHub's limit.
+        writeLimit.tryAcquire();
+        api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+    }
+
+    /** No request marks a pull request as merged. GitHub detects a merge commit, and a squashed pull request is closed. */
+    @Override
+    public boolean markMerged(PullRequest pullRequest, String landedCommit) {
+if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE && Instant.now().isBefore(detectionDeadlines.getUnchecked(landedCommit))) {
+            return false;
+        }
+        sendWrite("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
+        return true;
+    }
+
+    @Override
+    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
+        JsonClient administrator = administratorToken
+                .map(token -> new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value)).orElse(api.repository);
+        return new GitHubSetup(config, api, administrator).listRequirements(webhookUrls);
+    }
+
+    private void sendWrite(String method, String path, @Nullable Object body) {
+        if (!writeLimit.tryAcquire()) {
+            throw createWriteLimitError();
+        }
+        api.repository.sendJson(method, path, body);
+    }
+
+    private static CodeHostException createWriteLimitError() {
+        return new CodeHostException("a write to GitHub is deferred, because " + MAX_WRITES_PER_MINUTE + " were sent in the last minute");
+    }
+}

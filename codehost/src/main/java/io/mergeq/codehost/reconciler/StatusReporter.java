@@ -1,0 +1,94 @@
+package io.mergeq.codehost.reconciler;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.core.queue.Verdict;
+import com.google.common.base.Ascii;
+import java.time.format.DateTimeFormatter;
+import java.time.Instant;
+import java.util.Locale;
+import java.time.ZoneOffset;
+/** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
+record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
+    
+    private static final int MAX_REASON_LENGTH = 4_000;
+    private static final long ESTIMATE_STEP_S = 300;
+    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    void reportWaiting(PullRequest pullRequest, String reason) {
+        writeStatus(pullRequest, CommitStatus.State.PENDING, "Not queued yet: " + reason, config.publicUrl() + "/");
+    }
+
+    /** Ends a pending status. A pull request that never had one gets none. */
+    void reportRemoval(PullRequest pullRequest, String reason) {
+        if (pullRequest.hasPendingStatus()) {
+            writeStatus(pullRequest, CommitStatus.State.CANCELLED, "Not queued: " + reason, config.publicUrl() + "/");
+        }
+    }
+
+    void reportProgress(PullRequest pullRequest, ChangeId id) {
+        CommitStatus shown = pullRequest.status();
+        String url = formatChangeUrl(id);
+        if (shown != null && shown.url().equals(url) && !host.hasSpareWriteCapacity()) {
+            return;
+        }
+        PullRequestQueue.Progress progress = queue.readProgress(id);
+        Instant landTime = progress.expectedLandTime();
+        String estimate = landTime == null ? "" : ", expected to land by " + formatEstimate(landTime);
+        writeStatus(pullRequest, CommitStatus.State.PENDING, "Queued" + estimate + ". " + progress.summary(), url);
+    }
+
+    /** Shows the verdict of {@code entry}, unless the head has moved to a commit to which it does not apply. */
+    void reportVerdict(PullRequest pullRequest, QueueEntry entry) {
+        if (!pullRequest.headCommit().equals(entry.commit())) {
+            return;
+        }
+        String url = formatChangeUrl(entry.id());
+        if (entry.verdict() instanceof Verdict.Landed landed) {
+            writeStatus(pullRequest, CommitStatus.State.SUCCESS, "Landed as " + landed.commit(), url);
+        } else if (entry.verdict() instanceof Verdict.Failed failed) {
+            writeStatus(pullRequest, CommitStatus.State.FAILURE, "Failed: " + failed.message(), url);
+        } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
+            writeStatus(pullRequest, CommitStatus.State.CANCELLED, "Cancelled by " + cancelled.actor(), url);
+        }
+    }
+
+    /** Explains in a comment why the final {@code entry} leaves its pull request open. */
+    void commentOnVerdict(QueueEntry entry) {
+        String link = "[" + entry.id() + "](" + formatChangeUrl(entry.id()) + ")";
+        String text;
+        if (entry.verdict() instanceof Verdict.Failed failed) {
+            // In an indented code block, text from builds and file names is neither Markdown nor a mention.
+            text = "Commit " + entry.commit() + " failed in the merge queue:\n\n"
+                    + Ascii.truncate(failed.message(), MAX_REASON_LENGTH, "...").indent(4)
+                    + "\nSee " + link + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
+        } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
+            text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";
+        } else {
+            text = "Commit " + entry.commit() + " landed as " + link + ". The commits that were pushed meanwhile did not land.";
+        }
+        host.addCommentOnce(entry.origin().number(), entry.id() + " " + entry.origin().labelEventId(),
+                text + " To queue this pull request again, add the label `" + config.label() + "`.");
+    }
+
+    
+
+    /** Rounds up, so that a small change of the estimate causes no write. */
+    private static String formatEstimate(Instant time) {
+        return TIME_FORMAT.format(Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S));
+    }
+
+    private String formatChangeUrl(ChangeId id) {
+        return config.publicUrl() + "/#/changes/" + id;
+    }
+
+    private void writeStatus(PullRequest pullRequest, CommitStatus.State state, String description, String url) {
+        CommitStatus status = new CommitStatus(state, description, url);
+        if (!status.equals(pullRequest.status())) {
+            host.setStatus(pullRequest, status);
+        }
+    }
+}

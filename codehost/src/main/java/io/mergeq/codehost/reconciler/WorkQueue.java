@@ -1,0 +1,75 @@
+package io.mergeq.codehost.reconciler;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+/**
+ * The pull requests to read, by due time. Requests for one number are merged, and a number is given to one thread at a time.
+ * Thread-safe.
+ */
+final class WorkQueue {
+    /** Immediate items precede all others, however overdue those are. */
+    private record Item(boolean delayed, long dueAtNs, long number) {}
+
+    private static final Comparator<Item> ORDER = Comparator.comparing(Item::delayed).thenComparingLong(Item::dueAtNs).thenComparingLong(Item::number);
+
+    private final Map<Long, Item> itemsByNumber = new HashMap<>();
+    private final Set<Long> activeNumbers = new HashSet<>();
+
+    /** The items whose numbers are not active. */
+    private final NavigableSet<Item> availableItems = new TreeSet<>(ORDER);
+
+    /** Makes {@code number} due after {@code delay}, unless it is due earlier. */
+    synchronized void scheduleNumber(long number, Duration delay) {
+        Item item = new Item(!delay.isZero(), System.nanoTime() + delay.toNanos(), number);
+        Item previous = itemsByNumber.get(number);
+        if (previous != null) {
+            if (ORDER.compare(previous, item) <= 0) {
+                return;
+            }
+            availableItems.remove(previous);
+        }
+        itemsByNumber.put(number, item);
+        if (!activeNumbers.contains(number)) {
+            availableItems.add(item);
+            notifyAll();
+        }
+    }
+
+    /** Waits for at least one due number, and takes up to {@code maxCount}. The caller must release each. */
+    synchronized List<Long> takeNumbers(int maxCount) throws InterruptedException {
+        for (long delayNs = computeDelayNs(); delayNs > 0; delayNs = computeDelayNs()) {
+            TimeUnit.NANOSECONDS.timedWait(this, delayNs);
+        }
+        List<Long> numbers = new ArrayList<>();
+        while (numbers.size() < maxCount && computeDelayNs() <= 0) {
+            long number = Objects.requireNonNull(availableItems.pollFirst()).number();
+            itemsByNumber.remove(number);
+            activeNumbers.add(number);
+            numbers.add(number);
+        }
+        return numbers;
+    }
+
+    synchronized void releaseNumber(long number) {
+        activeNumbers.remove(number);
+        Item item = itemsByNumber.get(number);
+        if (item != null) {
+            availableItems.add(item);
+            notifyAll();
+        }
+    }
+
+    private long computeDelayNs() {
+        return availableItems.isEmpty() ? Long.MAX_VALUE : availableItems.first().dueAtNs() - System.nanoTime();
+    }
+}
