@@ -1,0 +1,136 @@
+package io.mergeq.cli.cluster;
+
+import io.mergeq.git.PushAccessCheck;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.Converters;
+import io.mergeq.config.CoordinatorConfig;
+import java.time.Duration;
+import io.mergeq.cli.ExitStatus;
+import java.nio.file.Files;
+import java.util.function.Function;
+import io.mergeq.codehost.github.GitHubHost;
+import java.io.IOException;
+import io.mergeq.config.LandingConfig;
+import java.util.regex.Matcher;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.Token;
+import java.net.URI;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The settings that {@code mergeq connect} stores. An omitted one keeps the value of an earlier connection. */
+final class ConnectOptions {
+    private static final Pattern REPOSITORY_URL = Pattern.compile("(https?://.+)/([^/]+/[^/]+?)(\\.git)?/?");
+
+    @Parameters(arity = "0..1", paramLabel = "HOST", description = "gitea or github. Required for the first connection.")
+    private Optional<String> type = Optional.empty();
+
+    @Option(names = "--token-file", paramLabel = "FILE", description = "Gitea: the access token of mergeq's account.")
+    private Optional<Path> tokenFile = Optional.empty();
+
+    @Option(names = "--app-id", paramLabel = "N", converter = Converters.PositiveInt.class, description = "GitHub: the App's id.")
+    private Optional<Integer> appId = Optional.empty();
+
+    @Option(names = "--app-private-key", paramLabel = "FILE", description = "GitHub: the App's private key.")
+    private Optional<Path> appPrivateKey = Optional.empty();
+
+    @Option(names = "--web-url", paramLabel = "URL", description = "The repository's web page. Default: the cluster's repository URL, if that is an HTTP URL.")
+    private Optional<String> webUrl = Optional.empty();
+
+    @Option(names = "--public-url", paramLabel = "URL", description = "Where engineers and webhooks reach the cluster. Default: the coordinators' own URLs.")
+    private Optional<String> publicUrl = Optional.empty();
+
+    @Option(names = "--label", paramLabel = "NAME", description = "The label that queues a pull request. Default: mergeq.")
+    private Optional<String> label = Optional.empty();
+
+    @Option(names = "--poll-interval", paramLabel = "DURATION", converter = Converters.PositiveDuration.class,
+            description = "The time between polls. Default: 10s for Gitea, 30s for GitHub.")
+    private Optional<Duration> pollInterval = Optional.empty();
+
+    @Option(names = "--merge-method", paramLabel = "METHOD", description = "merge or squash. Default: merge.")
+    private Optional<String> mergeMethod = Optional.empty();
+
+    @Option(names = "--committer", paramLabel = "'NAME <ADDRESS>'", description = "The committer of landed commits.")
+    private Optional<String> committer = Optional.empty();
+
+    @Option(names = "--signing-key", paramLabel = "FILE", description = "An SSH private key that signs landed commits.")
+    private Optional<Path> signingKey = Optional.empty();
+
+    /** Returns the repository of {@code coordinator} with these options applied. */
+    RepositoryConfig applyOptions(CoordinatorConfig coordinator) {
+        RepositoryConfig repository = coordinator.repository()
+                .orElseThrow(() -> createUsageError("this cluster simulates builds; create one with --repository first"));
+        CodeHostConfig codeHost = createCodeHost(repository, coordinator.getHttpUrl(coordinator.peers().get(0)));
+        return repository.withCodeHost(codeHost, createLanding(repository, codeHost.type()));
+    }
+
+    static CodeHostCredentials.AccessToken readToken(String flag, Path file) {
+        try {
+            return parseFlag(flag + " " + file + ": the token", Optional.of(Files.readString(file).replace("\uFEFF", "").strip()), CodeHostCredentials.AccessToken::parse).orElseThrow();
+        } catch (IOException e) {
+            throw createUsageError(flag + " cannot be read: " + e);
+        }
+    }
+
+    private CodeHostConfig createCodeHost(RepositoryConfig repository, URI firstCoordinatorUrl) {
+        CodeHostConfig.Type hostType = parseFlag("HOST", type, CodeHostConfig.Type::parse).or(() -> repository.codeHost().map(CodeHostConfig::type))
+                .orElseThrow(() -> createUsageError("this cluster has no code host yet; give HOST, which is gitea or github"));
+        Optional<CodeHostConfig> stored = repository.codeHost().filter(host -> host.type() == hostType);
+        Matcher url = REPOSITORY_URL.matcher(webUrl.or(() -> stored.map(host -> host.url() + "/" + host.repository())).orElseGet(() -> PushAccessCheck.removeCredentials(repository.url())));
+        if (!url.matches()) {
+            throw createUsageError("--web-url is required in the form https://HOST/OWNER/NAME");
+        }
+        return new CodeHostConfig(hostType,
+                parseFlag("--web-url", Optional.of(url.group(1)), CodeHostConfig::parseBaseUrl).orElseThrow(),
+                parseFlag("the repository in --web-url", Optional.of(url.group(2)), CodeHostConfig::parseRepository).orElseThrow(),
+                parseFlag("--label", label, CodeHostConfig::parseLabel).or(() -> stored.map(CodeHostConfig::label)).orElse(CodeHostConfig.DEFAULT_LABEL),
+                parseFlag("--public-url", publicUrl, CodeHostConfig::parseBaseUrl).or(() -> stored.map(CodeHostConfig::publicUrl)).orElse(firstCoordinatorUrl),
+                stored.map(CodeHostConfig::webhookSecret).orElseGet(Token::generate),
+                pollInterval.or(() -> stored.map(CodeHostConfig::pollInterval)).orElse(hostType.getDefaultPollInterval()),
+                findCredentials(hostType).or(() -> stored.map(CodeHostConfig::credentials)).orElseThrow(() -> createCredentialsError(hostType)));
+    }
+
+    private Optional<CodeHostCredentials> findCredentials(CodeHostConfig.Type hostType) {
+        boolean hasOtherHostsFlags = hostType == CodeHostConfig.Type.GITEA ? appId.isPresent() : tokenFile.isPresent();
+        if (hasOtherHostsFlags || appId.isPresent() != appPrivateKey.isPresent()) {
+            throw createCredentialsError(hostType);
+        }
+        return appId.<CodeHostCredentials>map(id -> new CodeHostCredentials.App(id, appPrivateKey.orElseThrow()))
+                .or(() -> tokenFile.map(file -> readToken("--token-file", file)));
+    }
+
+    private LandingConfig createLanding(RepositoryConfig repository, CodeHostConfig.Type hostType) {
+        if (signingKey.isPresent() && !Files.isRegularFile(signingKey.get())) {
+            throw createUsageError("--signing-key " + signingKey.get() + " is not a file");
+        }
+        LandingConfig stored = repository.landing();
+        return new LandingConfig(
+                parseFlag("--merge-method", mergeMethod, LandingConfig.MergeMethod::parse)
+                        .orElse(repository.codeHost().isPresent() ? stored.mergeMethod() : LandingConfig.MergeMethod.MERGE),
+                parseFlag("--committer", committer, LandingConfig::parseCommitter).orElse(stored.committer()),
+                signingKey.or(stored::signingKey),
+                stored.minPushInterval().or(() -> Optional.of(GitHubHost.MIN_PUSH_INTERVAL).filter(unused -> hostType == CodeHostConfig.Type.GITHUB)),
+                LandingConfig.FENCE_BRANCH_REF);
+    }
+
+    private static <T> Optional<T> parseFlag(String name, Optional<String> text, Function<String, T> parser) {
+        try {
+            return text.map(parser);
+        } catch (IllegalArgumentException e) {
+            throw createUsageError(name + " " + e.getMessage());
+        }
+    }
+
+    private static CommandException createCredentialsError(CodeHostConfig.Type hostType) {
+        return createUsageError(hostType + " takes its credentials from " + (hostType == CodeHostConfig.Type.GITEA ? "--token-file" : "--app-id and --app-private-key"));
+    }
+
+    private static CommandException createUsageError(String message) {
+        return new CommandException(ExitStatus.USAGE_ERROR, message);
+    }
+}
