@@ -17,6 +17,16 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.graphql-java</groupId>
+      <artifactId>graphql-java</artifactId>
+      <version>26.2</version>
+    </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>2.0.8</version>
+    </dependency>
+    <dependency>
       <groupId>io.mergeq</groupId>
       <artifactId>mergeq-cli</artifactId>
       <version>${project.version}</version>
@@ -32,6 +42,7 @@
         <configuration>
           <systemPropertyVariables>
             <mergeq.launcher>${project.basedir}/../cli/${build.directoryName}/mergeq/bin/mergeq</mergeq.launcher>
+            <mergeq.checkout>${project.basedir}/..</mergeq.checkout>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -15,7 +15,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("demo", "demo.DemoCommand");
         CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
         CLASS_NAMES.put("connect", "cluster.ConnectCommand");
-CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
+        CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
         CLASS_NAMES.put("worker", "node.WorkerCommand");
         CLASS_NAMES.put("backup", "cluster.BackupCommand");
         CLASS_NAMES.put("restore", "cluster.RestoreCommand");

@@ -1,8 +1,9 @@
 package io.mergeq.codehost;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The reviews and checks that the default branch requires. Hosts do not apply them to mergeq's pushes. */
 public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks) {
     /** Requires that at least one check satisfies {@code matcher}, and that all such checks have passed. */
@@ -23,14 +24,19 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
      *
      * @param fromFork whether users without write permission can move the head; one approval is then always required
      */
-    public @Nullable String findUnmetRequirement(String headCommit, boolean fromFork, List<Review> reviews, List<Check> checks) {
+    public @Nullable String findUnmetRequirement(
+            String headCommit, boolean fromFork, List<Review> reviews, List<Check> checks) {
         for (Review review : reviews) {
             if (!review.approved()) {
                 return review.user() + " has requested changes";
             }
         }
         int requiredCount = Math.max(approvalCount, fromFork ? 1 : 0);
-        long actualCount = reviews.stream().filter(review -> review.commit().equals(headCommit)).map(Review::user).distinct().count();
+        long actualCount = reviews.stream()
+                .filter(review -> review.commit().equals(headCommit))
+                .map(Review::user)
+                .distinct()
+                .count();
         if (actualCount < requiredCount) {
             return "the latest commit has " + actualCount + " of " + requiredCount + " required approvals";
         }
@@ -41,7 +47,8 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
             }
             for (Check check : matches) {
                 if (check.state() != CommitStatus.State.SUCCESS) {
-                    return "required check " + check.name() + (check.state() == CommitStatus.State.PENDING ? " has not finished" : " has failed");
+                    return "required check " + check.name()
+                            + (check.state() == CommitStatus.State.PENDING ? " has not finished" : " has failed");
                 }
             }
         }

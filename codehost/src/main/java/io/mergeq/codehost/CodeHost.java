@@ -1,11 +1,12 @@
 package io.mergeq.codehost;
 
 import io.mergeq.config.Token;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.net.URI;
+
 /**
  * The pull requests of one repository. Implementations are thread-safe. Methods block, and throw a
  * {@link CodeHostException} if the host is unavailable, refuses the request or limits its rate.

@@ -1,9 +1,10 @@
 package io.mergeq.codehost;
 
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.codehost.github.GitHubHost;
 import io.mergeq.codehost.gitea.GiteaHost;
+import io.mergeq.codehost.github.GitHubHost;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
+
 /** Creates the client for a configured code host. */
 public final class CodeHosts {
     private CodeHosts() {}

@@ -1,14 +1,16 @@
 package io.mergeq.codehost;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import com.google.common.collect.Streams;
+import java.util.Map;
+
 /** Makes comments idempotent, with an invisible marker in their text. */
 public final class Comments {
     private Comments() {}
 
     public static boolean containsKey(Iterable<JsonNode> comments, String key) {
-        return Streams.stream(comments).anyMatch(comment -> comment.path("body").asText().startsWith(formatMarker(key)));
+        return Streams.stream(comments)
+                .anyMatch(comment -> comment.path("body").asText().startsWith(formatMarker(key)));
     }
 
     /** Returns the body of the request that creates a comment. */

@@ -1,10 +1,11 @@
 package io.mergeq.codehost;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.stream.Stream;
 import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Reads the JSON documents of code hosts. */
 public final class Json {
     public static final ObjectMapper MAPPER = new ObjectMapper();
@@ -22,7 +23,8 @@ public final class Json {
 
     /** Returns whether the field {@code name} of one of {@code objects} equals {@code expectedName}. */
     public static boolean containsName(Iterable<JsonNode> objects, String expectedName) {
-        return Streams.stream(objects).anyMatch(element -> element.path("name").asText().equals(expectedName));
+        return Streams.stream(objects)
+                .anyMatch(element -> element.path("name").asText().equals(expectedName));
     }
 
     /** Returns the value at {@code pointer}, or throws a {@link CodeHostException} if it is absent. */

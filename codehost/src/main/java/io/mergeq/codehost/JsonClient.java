@@ -1,28 +1,30 @@
 package io.mergeq.codehost;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import com.google.common.primitives.Longs;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
+import java.util.ArrayList;
 import java.util.List;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.net.URI;
-import java.net.URLEncoder;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends requests that share one rate limit. After the host has reported that limit, requests fail without being sent until
  * the time that it named. Nothing is retried, and redirects are not followed. Thread-safe.
@@ -33,7 +35,10 @@ public final class JsonClient {
     private static final int MAX_ERROR_LENGTH = 300;
     private static final long DEFAULT_RATE_LIMIT_DELAY_S = 60;
     private static final long MAX_RATE_LIMIT_DELAY_S = 3_600;
-    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .build();
 
     private final String baseUrl;
     private final Supplier<String> bearerToken;
@@ -77,7 +82,9 @@ public final class JsonClient {
             JsonNode array = parseBody(response).at(pointer);
             array.forEach(elements::add);
             // Gitea removes the elements that the caller may not see after it has selected a page.
-            if (array.size() < pageSize && page * pageSize >= findLongHeader(response, "X-Total-Count").orElse(0L)) {
+            if (array.size() < pageSize
+                    && page * pageSize
+                            >= findLongHeader(response, "X-Total-Count").orElse(0L)) {
                 return elements;
             }
         }
@@ -85,28 +92,35 @@ public final class JsonClient {
 
     private HttpResponse<String> sendRequest(String method, String path, @Nullable Object body) {
         if (System.currentTimeMillis() < blockedUntilMs.get()) {
-            throw new CodeHostException("the rate limit of " + baseUrl + " is exhausted until " + Instant.ofEpochMilli(blockedUntilMs.get()));
+            throw new CodeHostException("the rate limit of " + baseUrl + " is exhausted until "
+                    + Instant.ofEpochMilli(blockedUntilMs.get()));
         }
         HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path))
                 .header("Authorization", "Bearer " + bearerToken.get())
                 .header("Accept", "application/json")
                 .header("Content-Type", "application/json")
                 .header("User-Agent", "mergeq")
-                .method(method, body == null ? HttpRequest.BodyPublishers.noBody()
-                        : HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body).toString()))
+                .method(
+                        method,
+                        body == null
+                                ? HttpRequest.BodyPublishers.noBody()
+                                : HttpRequest.BodyPublishers.ofString(
+                                        Json.MAPPER.valueToTree(body).toString()))
                 .build();
         requestPermits.acquireUninterruptibly();
         // The timeout of an HttpRequest would not cover the response body.
         Future<HttpResponse<String>> pendingResponse = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pendingResponse.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            findRateLimitDelayS(response).ifPresent(delayS -> blockedUntilMs.accumulateAndGet(
-                    System.currentTimeMillis() + 1_000 * Math.min(delayS, MAX_RATE_LIMIT_DELAY_S), Math::max));
+            findRateLimitDelayS(response)
+                    .ifPresent(delayS -> blockedUntilMs.accumulateAndGet(
+                            System.currentTimeMillis() + 1_000 * Math.min(delayS, MAX_RATE_LIMIT_DELAY_S), Math::max));
             return response;
         } catch (ExecutionException e) {
             throw new CodeHostException(describeRequest(request) + " failed: " + e.getCause());
         } catch (TimeoutException e) {
-            throw new CodeHostException(describeRequest(request) + " exceeded its timeout of " + TIMEOUT.toSeconds() + " s");
+            throw new CodeHostException(
+                    describeRequest(request) + " exceeded its timeout of " + TIMEOUT.toSeconds() + " s");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CodeHostException(describeRequest(request) + " was interrupted");
@@ -122,9 +136,11 @@ public final class JsonClient {
             return retryAfterS;
         }
         if (findLongHeader(response, "X-RateLimit-Remaining").orElse(1L) == 0) {
-            return findLongHeader(response, "X-RateLimit-Reset").map(resetS -> resetS - Instant.now().getEpochSecond());
+            return findLongHeader(response, "X-RateLimit-Reset")
+                    .map(resetS -> resetS - Instant.now().getEpochSecond());
         }
-        boolean limited = response.statusCode() == 429 || (response.statusCode() == 403 && response.body().contains("rate limit"));
+        boolean limited = response.statusCode() == 429
+                || (response.statusCode() == 403 && response.body().contains("rate limit"));
         return limited ? Optional.of(DEFAULT_RATE_LIMIT_DELAY_S) : Optional.empty();
     }
 
@@ -134,8 +150,11 @@ public final class JsonClient {
 
     private static JsonNode parseBody(HttpResponse<String> response) {
         if (response.statusCode() / 100 != 2) {
-            throw new CodeHostException(describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
-                    + Ascii.truncate(response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."), response.statusCode());
+            throw new CodeHostException(
+                    describeRequest(response.request()) + " returned status " + response.statusCode() + ": "
+                            + Ascii.truncate(
+                                    response.body().replaceAll("\\s+", " ").strip(), MAX_ERROR_LENGTH, "..."),
+                    response.statusCode());
         }
         try {
             return Json.MAPPER.readTree(response.body());

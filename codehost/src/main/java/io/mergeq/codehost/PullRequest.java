@@ -1,6 +1,7 @@
 package io.mergeq.codehost;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A pull request at one point in time.
  *
@@ -11,14 +12,25 @@ import org.jspecify.annotations.Nullable;
  *     evaluated only together with a {@code labelEvent}
  * @param status mergeq's status on {@code headCommit}
  */
-public record PullRequest(long number, String url, String title, boolean open, boolean draft, BaseBranch base,
-        @Nullable String headBranch, String headCommit, @Nullable LabelEvent labelEvent,
-        @Nullable String unmetRequirement, @Nullable CommitStatus status) {
+public record PullRequest(
+        long number,
+        String url,
+        String title,
+        boolean open,
+        boolean draft,
+        BaseBranch base,
+        @Nullable String headBranch,
+        String headCommit,
+        @Nullable LabelEvent labelEvent,
+        @Nullable String unmetRequirement,
+        @Nullable CommitStatus status) {
     /** The branch that a pull request targets, and its tip, which is empty if the branch was deleted. */
     public record BaseBranch(String name, String commit, boolean isProtected) {}
 
     /** An addition of the queue's label by {@code user}. */
     public record LabelEvent(String id, String user, boolean userCanWrite) {}
 
-public boolean hasPendingStatus() { return status != null && status.state() == CommitStatus.State.PENDING; }
+    public boolean hasPendingStatus() {
+        return status != null && status.state() == CommitStatus.State.PENDING;
+    }
 }

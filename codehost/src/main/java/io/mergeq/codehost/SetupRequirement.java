@@ -2,13 +2,15 @@ package io.mergeq.codehost;
 
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A setting of the repository that the queue needs.
  *
  * @param description the expected state, worded so that an administrator can establish it
  * @param repair establishes that state; null if only a person can
  */
-public record SetupRequirement(String description, BooleanSupplier check, @Nullable Runnable repair) {
+public record SetupRequirement(
+        String description, BooleanSupplier check, @Nullable Runnable repair) {
     /** What {@link #evaluate} found. */
     public enum State {
         OK,
@@ -20,7 +22,8 @@ public record SetupRequirement(String description, BooleanSupplier check, @Nulla
     }
 
     /** The state of a requirement, and the error of a failed check or repair. */
-    public record Result(String requirement, State state, @Nullable String error) {
+    public record Result(
+            String requirement, State state, @Nullable String error) {
         public boolean isSatisfied() {
             return state == State.OK || state == State.CONFIGURED;
         }

@@ -1,14 +1,16 @@
 package io.mergeq.codehost;
 
-import io.mergeq.config.Token;
-import java.util.Map;
-import java.net.URI;
-import com.google.common.hash.Hashing;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import io.mergeq.config.Token;
+import java.io.IOException;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a webhook says may have changed. It only causes a read, so its loss, repetition or delay cannot cause a wrong state.
  * Gitea and GitHub use the same signature header and the same fields.
@@ -24,17 +26,24 @@ public record WebhookHint(long number, boolean labelled, String commit) {
     public static final String SIGNATURE_HEADER = "X-Hub-Signature-256";
 
     /** Returns the settings of a webhook. Hosts never return its secret, so a digest in the URL reveals an outdated one. */
-public static Map<String, String> createWebhookSettings(URI url, Token secret) {
-return Map.of("url", url + "?secret_id=" + secret.computeHash().hex().substring(0, 8), "content_type", "json", "secret", secret.value());
-}
+    public static Map<String, String> createWebhookSettings(URI url, Token secret) {
+        return Map.of(
+                "url",
+                url + "?secret_id=" + secret.computeHash().hex().substring(0, 8),
+                "content_type",
+                "json",
+                "secret",
+                secret.value());
+    }
 
-/** Returns the value of {@link #SIGNATURE_HEADER} for {@code body}. */
+    /** Returns the value of {@link #SIGNATURE_HEADER} for {@code body}. */
     public static String computeSignature(Token secret, byte[] body) {
         return "sha256=" + Hashing.hmacSha256(secret.value().getBytes(UTF_8)).hashBytes(body);
     }
 
     public static boolean isAuthentic(Token secret, byte[] body, @Nullable String signature) {
-        return signature != null && MessageDigest.isEqual(computeSignature(secret, body).getBytes(UTF_8), signature.getBytes(UTF_8));
+        return signature != null
+                && MessageDigest.isEqual(computeSignature(secret, body).getBytes(UTF_8), signature.getBytes(UTF_8));
     }
 
     /** Parses the JSON {@code body} of any event. Events about mergeq's own status name no commit. */
@@ -42,9 +51,13 @@ return Map.of("url", url + "?secret_id=" + secret.computeHash().hex().substring(
         JsonNode event = Json.MAPPER.readTree(body);
         JsonNode pullRequest = event.path("pull_request");
         JsonNode checkRun = event.path("check_run");
-        boolean ownStatus = checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);
-        return new WebhookHint(pullRequest.path("number").asLong(),
+        boolean ownStatus =
+                checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);
+        return new WebhookHint(
+                pullRequest.path("number").asLong(),
                 Json.containsName(pullRequest.path("labels"), label),
-                ownStatus ? "" : checkRun.path("head_sha").asText(event.path("sha").asText()));
+                ownStatus
+                        ? ""
+                        : checkRun.path("head_sha").asText(event.path("sha").asText()));
     }
 }

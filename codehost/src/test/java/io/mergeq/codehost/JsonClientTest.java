@@ -1,18 +1,19 @@
 package io.mergeq.codehost;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicInteger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.awaitility.Awaitility.await;
-import com.sun.net.httpserver.HttpServer;
 
 class JsonClientTest {
     private final AtomicInteger requestCount = new AtomicInteger();
@@ -36,7 +37,14 @@ class JsonClientTest {
 
     @Test
     void exhaustedAllowanceStopsRequestsBeforeOneIsRefused() throws IOException {
-        JsonClient client = startServer(200, Map.of("X-RateLimit-Remaining", "0", "X-RateLimit-Reset", Long.toString(Instant.now().getEpochSecond() + 600)), "{}");
+        JsonClient client = startServer(
+                200,
+                Map.of(
+                        "X-RateLimit-Remaining",
+                        "0",
+                        "X-RateLimit-Reset",
+                        Long.toString(Instant.now().getEpochSecond() + 600)),
+                "{}");
         client.getJson("/");
         assertThatThrownBy(() -> client.getJson("/")).hasMessageContaining("rate limit");
         assertThat(requestCount).hasValue(1);
@@ -44,13 +52,16 @@ class JsonClientTest {
 
     @Test
     void shortPageDoesNotEndAListWithALargerTotal() throws IOException {
-        assertThat(startServer(200, Map.of("X-Total-Count", "5"), "[1]").listPages("/?limit=2", 2)).hasSize(3);
+        assertThat(startServer(200, Map.of("X-Total-Count", "5"), "[1]").listPages("/?limit=2", 2))
+                .hasSize(3);
     }
 
     @Test
     void pageOfAProxyIsAnError() throws IOException {
         JsonClient client = startServer(200, Map.of(), "<html>Sign in</html>");
-        assertThatThrownBy(() -> client.findJson("/")).isInstanceOf(CodeHostException.class).hasMessageContaining("not JSON");
+        assertThatThrownBy(() -> client.findJson("/"))
+                .isInstanceOf(CodeHostException.class)
+                .hasMessageContaining("not JSON");
     }
 
     private JsonClient startServer(int status, Map<String, String> headers, String body) throws IOException {

@@ -1,10 +1,12 @@
 package io.mergeq.codehost;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.Token;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import io.mergeq.config.Token;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 class WebhookHintTest {
     /** Test case 2 of RFC 4231. */
     @Test
@@ -18,10 +20,14 @@ class WebhookHintTest {
 
     @Test
     void hintNamesThePullRequestOrTheCommitOfAnotherCheck() throws IOException {
-        assertThat(parseHint("{'pull_request': {'number': 7, 'labels': [{'name': 'land'}]}}")).isEqualTo(new WebhookHint(7, true, ""));
+        assertThat(parseHint("{'pull_request': {'number': 7, 'labels': [{'name': 'land'}]}}"))
+                .isEqualTo(new WebhookHint(7, true, ""));
         assertThat(parseHint("{'sha': 'abc', 'context': 'ci'}").commit()).isEqualTo("abc");
-        assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'ci'}}").commit()).isEqualTo("abc");
-        assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'mergeq'}}").commit()).isEmpty();
+        assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'ci'}}").commit())
+                .isEqualTo("abc");
+        assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'mergeq'}}")
+                        .commit())
+                .isEmpty();
         assertThat(parseHint("{'sha': 'abc', 'context': 'mergeq'}").commit()).isEmpty();
     }
 

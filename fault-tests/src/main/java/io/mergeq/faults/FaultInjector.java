@@ -18,7 +18,7 @@ public final class FaultInjector {
     private static final int MAX_DELAY_MS = 900;
 
     /** What runs while a fault is in effect. */
-    public public interface Action {
+    public interface Action {
         void run() throws IOException, InterruptedException;
     }
 

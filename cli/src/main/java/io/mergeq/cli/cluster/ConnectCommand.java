@@ -1,32 +1,36 @@
 package io.mergeq.cli.cluster;
 
-import java.util.concurrent.Callable;
-import io.mergeq.config.CodeHostConfig;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
-import io.mergeq.cli.CommandException;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.codehost.WebhookHint;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.cli.ExitStatus;
-import java.nio.channels.FileChannel;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.Token;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import io.mergeq.cli.OutputOptions;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.mergeq.config.RepositoryConfig;
-import io.mergeq.codehost.SetupRequirement;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import io.mergeq.config.Token;
-import java.net.URI;
-import io.mergeq.codehost.WebhookHint;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.mergeq.cli.Table;
 
 /** {@code mergeq connect}. */
-@Command(name = "connect", description = "Take pull requests from Gitea or GitHub, after checking and configuring the repository.", sortOptions = false, abbreviateSynopsis = true)
+@Command(
+        name = "connect",
+        description = "Take pull requests from Gitea or GitHub, after checking and configuring the repository.",
+        sortOptions = false,
+        abbreviateSynopsis = true)
 public final class ConnectCommand implements Callable<Integer> {
     @Mixin
     private ClusterDirectoryOption directoryOption = new ClusterDirectoryOption();
@@ -34,8 +38,11 @@ public final class ConnectCommand implements Callable<Integer> {
     @Mixin
     private ConnectOptions options = new ConnectOptions();
 
-    @Option(names = "--admin-token-file", paramLabel = "FILE",
-            description = "The token of a repository administrator, for branch protection and webhooks. It is not stored.")
+    @Option(
+            names = "--admin-token-file",
+            paramLabel = "FILE",
+            description =
+                    "The token of a repository administrator, for branch protection and webhooks. It is not stored.")
     private Optional<Path> administratorTokenFile = Optional.empty();
 
     @Option(names = "--no-webhooks", description = "Neither check nor create webhooks, and rely on polling.")
@@ -55,39 +62,54 @@ public final class ConnectCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
             LocalCluster cluster = LocalCluster.load(directory);
-            CoordinatorConfig coordinator = cluster.listNodes(NodeRole.COORDINATOR).get(0).coordinator().orElseThrow();
+            CoordinatorConfig coordinator =
+                    cluster.listNodes(NodeRole.COORDINATOR).get(0).coordinator().orElseThrow();
             RepositoryConfig repository = options.applyOptions(coordinator);
             List<SetupRequirement.Result> requirements = evaluateRequirements(coordinator, repository);
             boolean satisfied = requirements.stream().allMatch(SetupRequirement.Result::isSatisfied);
-            Result result = satisfied && !checksOnly ? new Result(requirements, true, saveConnection(cluster, repository))
+            Result result = satisfied && !checksOnly
+                    ? new Result(requirements, true, saveConnection(cluster, repository))
                     : new Result(requirements, false, satisfied ? "The repository is ready." : describeNextStep());
             output.printResult(result, writer -> printResult(result, writer));
             return satisfied ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
         }
     }
 
-    private List<SetupRequirement.Result> evaluateRequirements(CoordinatorConfig coordinator, RepositoryConfig repository) {
+    private List<SetupRequirement.Result> evaluateRequirements(
+            CoordinatorConfig coordinator, RepositoryConfig repository) {
         CodeHostConfig codeHost = repository.codeHost().orElseThrow();
-        Optional<Token> administratorToken = administratorTokenFile.map(file -> ConnectOptions.readToken("--admin-token-file", file).token());
+        Optional<Token> administratorToken = administratorTokenFile.map(
+                file -> ConnectOptions.readToken("--admin-token-file", file).token());
         try {
             return CodeHosts.createClient(codeHost, repository.landing())
-                    .listSetupRequirements(administratorToken, omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl()))
-                    .stream().map(requirement -> requirement.evaluate(!checksOnly)).toList();
+                    .listSetupRequirements(
+                            administratorToken,
+                            omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl()))
+                    .stream()
+                    .map(requirement -> requirement.evaluate(!checksOnly))
+                    .toList();
         } catch (CodeHostException e) {
-            throw new CommandException(e.getHttpStatus() / 100 == 4 ? ExitStatus.USAGE_ERROR : ExitStatus.UNAVAILABLE,
-                    "cannot access " + codeHost.repository() + " on " + codeHost.url() + ": " + e.getMessage(), e);
+            throw new CommandException(
+                    e.getHttpStatus() / 100 == 4 ? ExitStatus.USAGE_ERROR : ExitStatus.UNAVAILABLE,
+                    "cannot access " + codeHost.repository() + " on " + codeHost.url() + ": " + e.getMessage(),
+                    e);
         }
     }
 
     /** Without a load balancer, every coordinator gets a webhook, so that one of them can be down. */
     private static List<URI> listWebhookUrls(CoordinatorConfig coordinator, URI publicUrl) {
-        List<URI> coordinatorUrls = coordinator.peers().stream().map(coordinator::getHttpUrl).toList();
-        return (coordinatorUrls.contains(publicUrl) ? coordinatorUrls.stream() : Stream.of(publicUrl)).map(url -> URI.create(url + WebhookHint.PATH)).toList();
+        List<URI> coordinatorUrls =
+                coordinator.peers().stream().map(coordinator::getHttpUrl).toList();
+        return (coordinatorUrls.contains(publicUrl) ? coordinatorUrls.stream() : Stream.of(publicUrl))
+                .map(url -> URI.create(url + WebhookHint.PATH))
+                .toList();
     }
 
     private String describeNextStep() {
         return "The repository is not ready, and the cluster is unchanged."
-                + (administratorTokenFile.isEmpty() ? " With --admin-token-file, this command can check and configure more of these settings." : "");
+                + (administratorTokenFile.isEmpty()
+                        ? " With --admin-token-file, this command can check and configure more of these settings."
+                        : "");
     }
 
     /** Writes the configuration of every coordinator, restarts the running ones, and returns what the operator does next. */
@@ -105,12 +127,16 @@ public final class ConnectCommand implements Callable<Integer> {
             LocalCluster.stopNodes(coordinators);
             cluster.startNodes(NodeLifetime.DETACHED);
         }
-        return "Connected. To queue a pull request, add the label " + repository.codeHost().orElseThrow().label() + ".";
+        return "Connected. To queue a pull request, add the label "
+                + repository.codeHost().orElseThrow().label() + ".";
     }
 
     private static void printResult(Result result, PrintWriter writer) {
         Table table = new Table("STATE", "REQUIREMENT");
-        result.requirements().forEach(row -> table.addRow(row.state().toString(), row.requirement() + (row.error() == null ? "" : " (" + row.error() + ")")));
+        result.requirements()
+                .forEach(row -> table.addRow(
+                        row.state().toString(),
+                        row.requirement() + (row.error() == null ? "" : " (" + row.error() + ")")));
         table.printRows(writer);
         writer.printf("%n%s%n", result.message());
     }

@@ -1,25 +1,25 @@
 package io.mergeq.cli.cluster;
 
-import io.mergeq.git.PushAccessCheck;
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
-import io.mergeq.config.CoordinatorConfig;
-import java.time.Duration;
 import io.mergeq.cli.ExitStatus;
-import java.nio.file.Files;
-import java.util.function.Function;
 import io.mergeq.codehost.github.GitHubHost;
-import java.io.IOException;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LandingConfig;
-import java.util.regex.Matcher;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
+import io.mergeq.git.PushAccessCheck;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,28 +27,47 @@ import picocli.CommandLine.Parameters;
 final class ConnectOptions {
     private static final Pattern REPOSITORY_URL = Pattern.compile("(https?://.+)/([^/]+/[^/]+?)(\\.git)?/?");
 
-    @Parameters(arity = "0..1", paramLabel = "HOST", description = "gitea or github. Required for the first connection.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "HOST",
+            description = "gitea or github. Required for the first connection.")
     private Optional<String> type = Optional.empty();
 
     @Option(names = "--token-file", paramLabel = "FILE", description = "Gitea: the access token of mergeq's account.")
     private Optional<Path> tokenFile = Optional.empty();
 
-    @Option(names = "--app-id", paramLabel = "N", converter = Converters.PositiveInt.class, description = "GitHub: the App's id.")
+    @Option(
+            names = "--app-id",
+            paramLabel = "N",
+            converter = Converters.PositiveInt.class,
+            description = "GitHub: the App's id.")
     private Optional<Integer> appId = Optional.empty();
 
     @Option(names = "--app-private-key", paramLabel = "FILE", description = "GitHub: the App's private key.")
     private Optional<Path> appPrivateKey = Optional.empty();
 
-    @Option(names = "--web-url", paramLabel = "URL", description = "The repository's web page. Default: the cluster's repository URL, if that is an HTTP URL.")
+    @Option(
+            names = "--web-url",
+            paramLabel = "URL",
+            description = "The repository's web page. Default: the cluster's repository URL, if that is an HTTP URL.")
     private Optional<String> webUrl = Optional.empty();
 
-    @Option(names = "--public-url", paramLabel = "URL", description = "Where engineers and webhooks reach the cluster. Default: the coordinators' own URLs.")
+    @Option(
+            names = "--public-url",
+            paramLabel = "URL",
+            description = "Where engineers and webhooks reach the cluster. Default: the coordinators' own URLs.")
     private Optional<String> publicUrl = Optional.empty();
 
-    @Option(names = "--label", paramLabel = "NAME", description = "The label that queues a pull request. Default: mergeq.")
+    @Option(
+            names = "--label",
+            paramLabel = "NAME",
+            description = "The label that queues a pull request. Default: mergeq.")
     private Optional<String> label = Optional.empty();
 
-    @Option(names = "--poll-interval", paramLabel = "DURATION", converter = Converters.PositiveDuration.class,
+    @Option(
+            names = "--poll-interval",
+            paramLabel = "DURATION",
+            converter = Converters.PositiveDuration.class,
             description = "The time between polls. Default: 10s for Gitea, 30s for GitHub.")
     private Optional<Duration> pollInterval = Optional.empty();
 
@@ -63,36 +82,58 @@ final class ConnectOptions {
 
     /** Returns the repository of {@code coordinator} with these options applied. */
     RepositoryConfig applyOptions(CoordinatorConfig coordinator) {
-        RepositoryConfig repository = coordinator.repository()
-                .orElseThrow(() -> createUsageError("this cluster simulates builds; create one with --repository first"));
-        CodeHostConfig codeHost = createCodeHost(repository, coordinator.getHttpUrl(coordinator.peers().get(0)));
+        RepositoryConfig repository = coordinator
+                .repository()
+                .orElseThrow(
+                        () -> createUsageError("this cluster simulates builds; create one with --repository first"));
+        CodeHostConfig codeHost = createCodeHost(
+                repository, coordinator.getHttpUrl(coordinator.peers().get(0)));
         return repository.withCodeHost(codeHost, createLanding(repository, codeHost.type()));
     }
 
     static CodeHostCredentials.AccessToken readToken(String flag, Path file) {
         try {
-            return parseFlag(flag + " " + file + ": the token", Optional.of(Files.readString(file).replace("\uFEFF", "").strip()), CodeHostCredentials.AccessToken::parse).orElseThrow();
+            return parseFlag(
+                            flag + " " + file + ": the token",
+                            Optional.of(
+                                    Files.readString(file).replace("\uFEFF", "").strip()),
+                            CodeHostCredentials.AccessToken::parse)
+                    .orElseThrow();
         } catch (IOException e) {
             throw createUsageError(flag + " cannot be read: " + e);
         }
     }
 
     private CodeHostConfig createCodeHost(RepositoryConfig repository, URI firstCoordinatorUrl) {
-        CodeHostConfig.Type hostType = parseFlag("HOST", type, CodeHostConfig.Type::parse).or(() -> repository.codeHost().map(CodeHostConfig::type))
-                .orElseThrow(() -> createUsageError("this cluster has no code host yet; give HOST, which is gitea or github"));
+        CodeHostConfig.Type hostType = parseFlag("HOST", type, CodeHostConfig.Type::parse)
+                .or(() -> repository.codeHost().map(CodeHostConfig::type))
+                .orElseThrow(() ->
+                        createUsageError("this cluster has no code host yet; give HOST, which is gitea or github"));
         Optional<CodeHostConfig> stored = repository.codeHost().filter(host -> host.type() == hostType);
-        Matcher url = REPOSITORY_URL.matcher(webUrl.or(() -> stored.map(host -> host.url() + "/" + host.repository())).orElseGet(() -> PushAccessCheck.removeCredentials(repository.url())));
+        Matcher url = REPOSITORY_URL.matcher(webUrl.or(() -> stored.map(host -> host.url() + "/" + host.repository()))
+                .orElseGet(() -> PushAccessCheck.removeCredentials(repository.url())));
         if (!url.matches()) {
             throw createUsageError("--web-url is required in the form https://HOST/OWNER/NAME");
         }
-        return new CodeHostConfig(hostType,
-                parseFlag("--web-url", Optional.of(url.group(1)), CodeHostConfig::parseBaseUrl).orElseThrow(),
-                parseFlag("the repository in --web-url", Optional.of(url.group(2)), CodeHostConfig::parseRepository).orElseThrow(),
-                parseFlag("--label", label, CodeHostConfig::parseLabel).or(() -> stored.map(CodeHostConfig::label)).orElse(CodeHostConfig.DEFAULT_LABEL),
-                parseFlag("--public-url", publicUrl, CodeHostConfig::parseBaseUrl).or(() -> stored.map(CodeHostConfig::publicUrl)).orElse(firstCoordinatorUrl),
+        return new CodeHostConfig(
+                hostType,
+                parseFlag("--web-url", Optional.of(url.group(1)), CodeHostConfig::parseBaseUrl)
+                        .orElseThrow(),
+                parseFlag("the repository in --web-url", Optional.of(url.group(2)), CodeHostConfig::parseRepository)
+                        .orElseThrow(),
+                parseFlag("--label", label, CodeHostConfig::parseLabel)
+                        .or(() -> stored.map(CodeHostConfig::label))
+                        .orElse(CodeHostConfig.DEFAULT_LABEL),
+                parseFlag("--public-url", publicUrl, CodeHostConfig::parseBaseUrl)
+                        .or(() -> stored.map(CodeHostConfig::publicUrl))
+                        .orElse(firstCoordinatorUrl),
                 stored.map(CodeHostConfig::webhookSecret).orElseGet(Token::generate),
-                pollInterval.or(() -> stored.map(CodeHostConfig::pollInterval)).orElse(hostType.getDefaultPollInterval()),
-                findCredentials(hostType).or(() -> stored.map(CodeHostConfig::credentials)).orElseThrow(() -> createCredentialsError(hostType)));
+                pollInterval
+                        .or(() -> stored.map(CodeHostConfig::pollInterval))
+                        .orElse(hostType.getDefaultPollInterval()),
+                findCredentials(hostType)
+                        .or(() -> stored.map(CodeHostConfig::credentials))
+                        .orElseThrow(() -> createCredentialsError(hostType)));
     }
 
     private Optional<CodeHostCredentials> findCredentials(CodeHostConfig.Type hostType) {
@@ -111,10 +152,16 @@ final class ConnectOptions {
         LandingConfig stored = repository.landing();
         return new LandingConfig(
                 parseFlag("--merge-method", mergeMethod, LandingConfig.MergeMethod::parse)
-                        .orElse(repository.codeHost().isPresent() ? stored.mergeMethod() : LandingConfig.MergeMethod.MERGE),
-                parseFlag("--committer", committer, LandingConfig::parseCommitter).orElse(stored.committer()),
+                        .orElse(
+                                repository.codeHost().isPresent()
+                                        ? stored.mergeMethod()
+                                        : LandingConfig.MergeMethod.MERGE),
+                parseFlag("--committer", committer, LandingConfig::parseCommitter)
+                        .orElse(stored.committer()),
                 signingKey.or(stored::signingKey),
-                stored.minPushInterval().or(() -> Optional.of(GitHubHost.MIN_PUSH_INTERVAL).filter(unused -> hostType == CodeHostConfig.Type.GITHUB)),
+                stored.minPushInterval()
+                        .or(() -> Optional.of(GitHubHost.MIN_PUSH_INTERVAL)
+                                .filter(unused -> hostType == CodeHostConfig.Type.GITHUB)),
                 LandingConfig.FENCE_BRANCH_REF);
     }
 
@@ -127,7 +174,8 @@ final class ConnectOptions {
     }
 
     private static CommandException createCredentialsError(CodeHostConfig.Type hostType) {
-        return createUsageError(hostType + " takes its credentials from " + (hostType == CodeHostConfig.Type.GITEA ? "--token-file" : "--app-id and --app-private-key"));
+        return createUsageError(hostType + " takes its credentials from "
+                + (hostType == CodeHostConfig.Type.GITEA ? "--token-file" : "--app-id and --app-private-key"));
     }
 
     private static CommandException createUsageError(String message) {

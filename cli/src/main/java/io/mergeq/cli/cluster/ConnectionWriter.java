@@ -1,24 +1,27 @@
 package io.mergeq.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.CoordinatorConfig;
-import java.nio.file.Files;
-import com.google.common.hash.Hashing;
-import java.io.IOException;
 import io.mergeq.config.LandingConfig;
-import java.util.Optional;
-import java.nio.file.Path;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.RepositoryConfig;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
 /** Stores a connection to a code host in one coordinator's directory, which stays self-contained. */
 record ConnectionWriter(LocalNode node) {
     /** Returns whether the coordinator's configuration has changed. */
     boolean writeConnection(RepositoryConfig repository) throws IOException {
         CodeHostConfig codeHost = repository.codeHost().orElseThrow();
         if (codeHost.credentials() instanceof CodeHostCredentials.App app) {
-            codeHost = codeHost.withCredentials(new CodeHostCredentials.App(app.id(), copyKey(app.privateKeyFile(), "app-key")));
+            codeHost = codeHost.withCredentials(
+                    new CodeHostCredentials.App(app.id(), copyKey(app.privateKeyFile(), "app-key")));
         }
         LandingConfig landing = repository.landing();
         if (landing.signingKey().isPresent()) {
@@ -36,7 +39,9 @@ record ConnectionWriter(LocalNode node) {
     /** The copy is named after its content, so that a new key changes the configuration. */
     private Path copyKey(Path source, String namePrefix) throws IOException {
         String content = Files.readString(source);
-        Path copy = node.directory().resolve(namePrefix + "-" + Hashing.sha256().hashString(content, UTF_8).toString().substring(0, 8));
+        Path copy = node.directory()
+                .resolve(namePrefix + "-"
+                        + Hashing.sha256().hashString(content, UTF_8).toString().substring(0, 8));
         PrivateFiles.replaceFile(copy, content);
         return copy;
     }

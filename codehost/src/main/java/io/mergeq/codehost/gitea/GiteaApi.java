@@ -1,14 +1,15 @@
 package io.mergeq.codehost.gitea;
 
-import io.mergeq.config.CodeHostConfig;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.Token;
 import java.time.Duration;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+
 /** The REST API of one Gitea repository, as one account uses it. */
 final class GiteaApi {
     /** Resolves paths against the root of the API. */
@@ -23,7 +24,9 @@ final class GiteaApi {
         server = new JsonClient(config.getApiUrl().toString(), token::value);
         repository = new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value);
         pageSize = Suppliers.memoizeWithExpiration(
-                () -> Json.requireValue(server.getJson("/settings/api"), "/max_response_items").asInt(), Duration.ofMinutes(1));
+                () -> Json.requireValue(server.getJson("/settings/api"), "/max_response_items")
+                        .asInt(),
+                Duration.ofMinutes(1));
     }
 
     /** Reads every page of the repository's array at {@code path}. */

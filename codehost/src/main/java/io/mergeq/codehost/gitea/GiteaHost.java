@@ -1,24 +1,25 @@
 package io.mergeq.codehost.gitea;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.CodeHost;
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
-import io.mergeq.config.LandingConfig;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
-import java.util.stream.Collectors;
+import java.net.URI;
 import java.time.Duration;
-import java.util.function.Function;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.net.URI;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /** A Gitea repository, accessed with the token of an account that has write permission. */
 public final class GiteaHost implements CodeHost {
     private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO);
@@ -58,20 +59,33 @@ public final class GiteaHost implements CodeHost {
         // Unlike /pulls, /issues runs no git command. It ignores the filter if the label does not exist.
         return api.listPages("/issues?type=pulls&state=open&labels=" + JsonClient.encodeText(config.label())).stream()
                 .filter(issue -> Json.containsName(issue.path("labels"), config.label()))
-                .collect(Collectors.toMap(issue -> issue.path("number").asLong(), issue -> issue.path("updated_at").asText(), (earlier, later) -> later));
+                .collect(Collectors.toMap(
+                        issue -> issue.path("number").asLong(),
+                        issue -> issue.path("updated_at").asText(),
+                        (earlier, later) -> later));
     }
 
     @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
-        return numbers.stream().flatMap(number -> reader.readPullRequest(number).stream())
+        return numbers.stream()
+                .flatMap(number -> reader.readPullRequest(number).stream())
                 .collect(Collectors.toMap(PullRequest::number, Function.identity()));
     }
 
     @Override
     public void setStatus(PullRequest pullRequest, CommitStatus status) {
-        api.repository.sendJson("POST", "/statuses/" + pullRequest.headCommit(), Map.of(
-                "context", STATUS_NAME, "state", GiteaReader.formatState(status.state()),
-                "description", status.description(), "target_url", status.url()));
+        api.repository.sendJson(
+                "POST",
+                "/statuses/" + pullRequest.headCommit(),
+                Map.of(
+                        "context",
+                        STATUS_NAME,
+                        "state",
+                        GiteaReader.formatState(status.state()),
+                        "description",
+                        status.description(),
+                        "target_url",
+                        status.url()));
     }
 
     @Override
@@ -109,12 +123,14 @@ public final class GiteaHost implements CodeHost {
         if (!api.repository.getJson(path).at("/head/sha").asText().equals(pullRequest.headCommit())) {
             return false;
         }
-        api.repository.sendJson("POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
+        api.repository.sendJson(
+                "POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
         return true;
     }
 
     @Override
     public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
-        return new GiteaSetup(config, landing, api, new GiteaApi(config, administratorToken.orElse(token))).listRequirements(webhookUrls);
+        return new GiteaSetup(config, landing, api, new GiteaApi(config, administratorToken.orElse(token)))
+                .listRequirements(webhookUrls);
     }
 }

@@ -1,22 +1,23 @@
 package io.mergeq.codehost.gitea;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
-import java.util.ArrayList;
-import com.google.common.base.Ascii;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import java.time.Duration;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Reads pull requests from Gitea, with four requests for a labelled one. Thread-safe. */
 final class GiteaReader {
     /** How long an edit of the branch protection or of a user's permission can go unnoticed. */
@@ -32,8 +33,11 @@ final class GiteaReader {
         this.label = label;
         this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api), SETTINGS_MAX_AGE);
         // Only administrators may read another user's permission, but the possible assignees are the writers.
-        this.writers = Suppliers.memoizeWithExpiration(() -> Json.streamElements(api.repository.getJson("/assignees"))
-                .map(user -> user.path("login").asText()).collect(Collectors.toSet()), SETTINGS_MAX_AGE);
+        this.writers = Suppliers.memoizeWithExpiration(
+                () -> Json.streamElements(api.repository.getJson("/assignees"))
+                        .map(user -> user.path("login").asText())
+                        .collect(Collectors.toSet()),
+                SETTINGS_MAX_AGE);
     }
 
     String getDefaultBranch() {
@@ -53,14 +57,29 @@ final class GiteaReader {
         boolean open = Json.requireValue(pull, "/state").asText().equals("open");
         String headCommit = pull.at("/head/sha").asText();
         String headBranch = findHeadBranch(pull);
-        List<JsonNode> statuses = headCommit.isEmpty() ? List.of() : api.listPages("/commits/" + headCommit + "/status", "/statuses");
-        PullRequest.LabelEvent labelEvent = open && Json.containsName(pull.path("labels"), label) ? readLabelEvent(number) : null;
-        return new PullRequest(number, pull.path("html_url").asText(), pull.path("title").asText(), open,
-                pull.path("draft").asBoolean(), readBaseBranch(pull.path("base")), headBranch, headCommit, labelEvent,
+        List<JsonNode> statuses =
+                headCommit.isEmpty() ? List.of() : api.listPages("/commits/" + headCommit + "/status", "/statuses");
+        PullRequest.LabelEvent labelEvent =
+                open && Json.containsName(pull.path("labels"), label) ? readLabelEvent(number) : null;
+        return new PullRequest(
+                number,
+                pull.path("html_url").asText(),
+                pull.path("title").asText(),
+                open,
+                pull.path("draft").asBoolean(),
+                readBaseBranch(pull.path("base")),
+                headBranch,
+                headCommit,
+                labelEvent,
                 labelEvent == null ? null : findUnmetRequirement(number, headCommit, headBranch == null, statuses),
-                statuses.stream().filter(GiteaReader::isOwnStatus).findFirst()
-                    .map(status -> new CommitStatus(parseState(status), status.path("description").asText(), status.path("target_url").asText()))
-                    .orElse(null));
+                statuses.stream()
+                        .filter(GiteaReader::isOwnStatus)
+                        .findFirst()
+                        .map(status -> new CommitStatus(
+                                parseState(status),
+                                status.path("description").asText(),
+                                status.path("target_url").asText()))
+                        .orElse(null));
     }
 
     /** Readers can push to {@code refs/for/BRANCH}, which creates a pull request whose head is not a branch. */
@@ -71,24 +90,30 @@ final class GiteaReader {
 
     private PullRequest.BaseBranch readBaseBranch(JsonNode base) {
         String name = base.path("ref").asText();
-        boolean isProtected = name.equals(getDefaultBranch()) || api.repository.findJson(GiteaApi.formatBranchPath(name))
-                .map(branch -> branch.path("protected").asBoolean()).orElse(false);
+        boolean isProtected = name.equals(getDefaultBranch())
+                || api.repository
+                        .findJson(GiteaApi.formatBranchPath(name))
+                        .map(branch -> branch.path("protected").asBoolean())
+                        .orElse(false);
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
 
     private PullRequest.@Nullable LabelEvent readLabelEvent(long number) {
         // Without a page number, Gitea returns the whole timeline. The body of a label's addition is "1".
         return Json.streamElements(api.repository.getJson("/issues/" + number + "/timeline"))
-                .filter(event -> event.at("/label/name").asText().equals(label) && event.path("body").asText().equals("1"))
+                .filter(event -> event.at("/label/name").asText().equals(label)
+                        && event.path("body").asText().equals("1"))
                 .max(Comparator.comparingLong(event -> event.path("id").asLong()))
                 .map(event -> {
                     String user = event.at("/user/login").asText();
-                    return new PullRequest.LabelEvent(event.path("id").asText(), user, writers.get().contains(user));
+                    return new PullRequest.LabelEvent(
+                            event.path("id").asText(), user, writers.get().contains(user));
                 })
                 .orElse(null);
     }
 
-    private @Nullable String findUnmetRequirement(long number, String headCommit, boolean fromFork, List<JsonNode> statuses) {
+    private @Nullable String findUnmetRequirement(
+            long number, String headCommit, boolean fromFork, List<JsonNode> statuses) {
         GiteaRules protection = rules.get();
         List<BranchRules.Review> reviews = new ArrayList<>();
         for (JsonNode review : api.listPages("/pulls/" + number + "/reviews")) {
@@ -97,15 +122,21 @@ final class GiteaReader {
                 continue;
             }
             String state = review.path("state").asText();
-            String reviewer = review.at("/user/login").asText(review.at("/team/name").asText());
+            String reviewer =
+                    review.at("/user/login").asText(review.at("/team/name").asText());
             if (state.equals("APPROVED") || state.equals("REQUEST_CHANGES")) {
-                reviews.add(new BranchRules.Review(reviewer, state.equals("APPROVED"), review.path("commit_id").asText()));
+                reviews.add(new BranchRules.Review(
+                        reviewer,
+                        state.equals("APPROVED"),
+                        review.path("commit_id").asText()));
             } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
                 return "the requested review by " + reviewer + " is missing";
             }
         }
-        List<BranchRules.Check> checks = statuses.stream().filter(status -> !isOwnStatus(status))
-                .map(status -> new BranchRules.Check(status.path("context").asText(), 0, parseState(status))).toList();
+        List<BranchRules.Check> checks = statuses.stream()
+                .filter(status -> !isOwnStatus(status))
+                .map(status -> new BranchRules.Check(status.path("context").asText(), 0, parseState(status)))
+                .toList();
         return protection.rules().findUnmetRequirement(headCommit, fromFork, reviews, checks);
     }
 

@@ -1,23 +1,25 @@
 package io.mergeq.codehost.gitea;
 
-import io.mergeq.config.CodeHostConfig;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
-import io.mergeq.config.LandingConfig;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.LandingConfig;
+import java.net.URI;
 import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import java.net.URI;
+import java.util.stream.Stream;
+
 /** Checks and configures a Gitea repository. Repairs keep the existing entries of every allowlist. */
 final class GiteaSetup {
-    private static final List<String> WEBHOOK_EVENTS = List.of("pull_request", "pull_request_label", "pull_request_sync", "pull_request_review", "status");
+    private static final List<String> WEBHOOK_EVENTS =
+            List.of("pull_request", "pull_request_label", "pull_request_sync", "pull_request_review", "status");
 
     private final CodeHostConfig config;
     private final LandingConfig landing;
@@ -37,21 +39,51 @@ final class GiteaSetup {
 
     List<SetupRequirement> listRequirements(List<URI> webhookUrls) {
         Stream<SetupRequirement> settings = Stream.of(
-                new SetupRequirement(botName + " has write permission",
-                        () -> bot.repository.findJson("").map(repository -> repository.at("/permissions/push").asBoolean()).orElse(false),
-                        () -> administrator.repository.sendJson("PUT", "/collaborators/" + botName, Map.of("permission", "write"))),
-                new SetupRequirement("the token of " + botName + " has the scopes write:repository and write:issue",
-                        () -> hasWriteScope("/statuses/HEAD") && hasWriteScope("/labels"), null),
-                new SetupRequirement("the label " + config.label() + " exists", this::hasLabel,
-                        () -> bot.repository.sendJson("POST", "/labels", Map.of("name", config.label(), "color", "#1f6feb", "description", "Land through the merge queue"))),
-                new SetupRequirement("pull requests can be marked as manually merged",
-                        () -> bot.repository.getJson("").path("allow_manual_merge").asBoolean(),
-                        () -> administrator.repository.sendJson("PATCH", "", Map.of("has_pull_requests", true, "allow_manual_merge", true))),
+                new SetupRequirement(
+                        botName + " has write permission",
+                        () -> bot.repository
+                                .findJson("")
+                                .map(repository ->
+                                        repository.at("/permissions/push").asBoolean())
+                                .orElse(false),
+                        () -> administrator.repository.sendJson(
+                                "PUT", "/collaborators/" + botName, Map.of("permission", "write"))),
+                new SetupRequirement(
+                        "the token of " + botName + " has the scopes write:repository and write:issue",
+                        () -> hasWriteScope("/statuses/HEAD") && hasWriteScope("/labels"),
+                        null),
+                new SetupRequirement(
+                        "the label " + config.label() + " exists",
+                        this::hasLabel,
+                        () -> bot.repository.sendJson(
+                                "POST",
+                                "/labels",
+                                Map.of(
+                                        "name",
+                                        config.label(),
+                                        "color",
+                                        "#1f6feb",
+                                        "description",
+                                        "Land through the merge queue"))),
+                new SetupRequirement(
+                        "pull requests can be marked as manually merged",
+                        () -> bot.repository
+                                .getJson("")
+                                .path("allow_manual_merge")
+                                .asBoolean(),
+                        () -> administrator.repository.sendJson(
+                                "PATCH", "", Map.of("has_pull_requests", true, "allow_manual_merge", true))),
                 requireAllowlists(defaultBranch, List.of("push", "merge")),
                 requireAllowlists(LandingConfig.FENCE_BRANCH, List.of("push", "force_push", "merge")),
-                new SetupRequirement("mergeq has a signing key if " + defaultBranch + " requires signed commits",
-                        () -> landing.signingKey().isPresent() || !readProtection(defaultBranch).path("require_signed_commits").asBoolean(), null));
-        return Stream.concat(settings, webhookUrls.stream().map(this::requireWebhook)).toList();
+                new SetupRequirement(
+                        "mergeq has a signing key if " + defaultBranch + " requires signed commits",
+                        () -> landing.signingKey().isPresent()
+                                || !readProtection(defaultBranch)
+                                        .path("require_signed_commits")
+                                        .asBoolean(),
+                        null));
+        return Stream.concat(settings, webhookUrls.stream().map(this::requireWebhook))
+                .toList();
     }
 
     /** No request lists a token's scopes. Gitea checks them before it refuses this request's invalid body. */
@@ -74,12 +106,15 @@ final class GiteaSetup {
     /** Requires that the protection of {@code branch} restricts each of {@code actions} to an allowlist with the bot. */
     private SetupRequirement requireAllowlists(String branch, List<String> actions) {
         return new SetupRequirement(
-                "branch " + branch + " is protected, with " + botName + " on its allowlists for " + String.join(", ", actions).replace('_', ' '),
+                "branch " + branch + " is protected, with " + botName + " on its allowlists for "
+                        + String.join(", ", actions).replace('_', ' '),
                 () -> {
                     JsonNode rule = readProtection(branch);
-                    return actions.stream().allMatch(action -> rule.path("enable_" + action).asBoolean(true)
-                            && rule.path("enable_" + getAllowlistName(action)).asBoolean()
-                            && listAllowedUsers(rule, action).contains(botName));
+                    return actions.stream()
+                            .allMatch(action -> rule.path("enable_" + action).asBoolean(true)
+                                    && rule.path("enable_" + getAllowlistName(action))
+                                            .asBoolean()
+                                    && listAllowedUsers(rule, action).contains(botName));
                 },
                 () -> writeAllowlists(branch, actions));
     }
@@ -98,7 +133,10 @@ final class GiteaSetup {
             fields.putAll(Map.of("rule_name", branch, "required_approvals", 1, "block_on_rejected_reviews", true));
             administrator.repository.sendJson("POST", "/branch_protections", fields);
         } else {
-            administrator.repository.sendJson("PATCH", GiteaApi.formatProtectionPath(rule.path("rule_name").asText()), fields);
+            administrator.repository.sendJson(
+                    "PATCH",
+                    GiteaApi.formatProtectionPath(rule.path("rule_name").asText()),
+                    fields);
         }
     }
 
@@ -112,26 +150,42 @@ final class GiteaSetup {
 
     /** Returns the rule in effect, which may be a pattern, or the rule named {@code branch} if that branch does not exist. */
     private JsonNode readProtection(String branch) {
-        String ruleName = administrator.repository.findJson(GiteaApi.formatBranchPath(branch))
-                .map(json -> json.path("effective_branch_protection_name").asText()).filter(name -> !name.isEmpty()).orElse(branch);
-        return administrator.repository.findJson(GiteaApi.formatProtectionPath(ruleName)).orElse(MissingNode.getInstance());
+        String ruleName = administrator
+                .repository
+                .findJson(GiteaApi.formatBranchPath(branch))
+                .map(json -> json.path("effective_branch_protection_name").asText())
+                .filter(name -> !name.isEmpty())
+                .orElse(branch);
+        return administrator
+                .repository
+                .findJson(GiteaApi.formatProtectionPath(ruleName))
+                .orElse(MissingNode.getInstance());
     }
 
-    
     private SetupRequirement requireWebhook(URI url) {
         Map<String, String> settings = WebhookHint.createWebhookSettings(url, config.webhookSecret());
-        return new SetupRequirement("a webhook sends pull request and status events to " + url,
-                () -> listWebhooks(url).stream().anyMatch(hook -> hook.path("active").asBoolean()
-                        && hook.at("/config/url").asText().equals(settings.get("url"))
-                        && WEBHOOK_EVENTS.stream().allMatch(event -> Json.listTexts(hook.path("events")).stream().anyMatch(actual -> actual.startsWith(event)))),
+        return new SetupRequirement(
+                "a webhook sends pull request and status events to " + url,
+                () -> listWebhooks(url).stream()
+                        .anyMatch(hook -> hook.path("active").asBoolean()
+                                && hook.at("/config/url").asText().equals(settings.get("url"))
+                                && WEBHOOK_EVENTS.stream()
+                                        .allMatch(event -> Json.listTexts(hook.path("events")).stream()
+                                                .anyMatch(actual -> actual.startsWith(event)))),
                 () -> {
-                    listWebhooks(url).forEach(hook -> administrator.repository.sendJson("DELETE", "/hooks/" + hook.path("id").asLong(), null));
-                    administrator.repository.sendJson("POST", "/hooks", Map.of("type", "gitea", "active", true, "events", WEBHOOK_EVENTS,
-                            "config", settings));
+                    listWebhooks(url)
+                            .forEach(hook -> administrator.repository.sendJson(
+                                    "DELETE", "/hooks/" + hook.path("id").asLong(), null));
+                    administrator.repository.sendJson(
+                            "POST",
+                            "/hooks",
+                            Map.of("type", "gitea", "active", true, "events", WEBHOOK_EVENTS, "config", settings));
                 });
     }
 
     private List<JsonNode> listWebhooks(URI url) {
-        return administrator.listPages("/hooks").stream().filter(hook -> hook.at("/config/url").asText().startsWith(url.toString())).toList();
+        return administrator.listPages("/hooks").stream()
+                .filter(hook -> hook.at("/config/url").asText().startsWith(url.toString()))
+                .toList();
     }
 }

@@ -1,22 +1,24 @@
 package io.mergeq.codehost.github;
 
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.config.CodeHostCredentials;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
-import java.util.Base64;
-import java.time.Duration;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
 import java.security.GeneralSecurityException;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Obtains the tokens of a GitHub App for one repository. Thread-safe. */
 final class AppAuthenticator {
     /** An installation token is valid for one hour. */
@@ -31,7 +33,8 @@ final class AppAuthenticator {
     private final int appId;
     private final PrivateKey privateKey;
     private final JsonClient appClient;
-    private final Supplier<String> installationToken = Suppliers.memoizeWithExpiration(this::createInstallationToken, TOKEN_REUSE_TIME);
+    private final Supplier<String> installationToken =
+            Suppliers.memoizeWithExpiration(this::createInstallationToken, TOKEN_REUSE_TIME);
 
     AppAuthenticator(CodeHostConfig config) {
         CodeHostCredentials.App app = (CodeHostCredentials.App) config.credentials();
@@ -55,13 +58,17 @@ final class AppAuthenticator {
     }
 
     JsonNode readInstallation() {
-        return appClient.findJson("/repos/" + config.repository() + "/installation")
-                .orElseThrow(() -> new CodeHostException("GitHub App " + appId + " is not installed on " + config.repository(), 404));
+        return appClient
+                .findJson("/repos/" + config.repository() + "/installation")
+                .orElseThrow(() -> new CodeHostException(
+                        "GitHub App " + appId + " is not installed on " + config.repository(), 404));
     }
 
     private String createInstallationToken() {
         String name = config.repository().substring(config.repository().indexOf('/') + 1);
-        JsonNode response = appClient.sendJson("POST", "/app/installations/" + readInstallation().path("id").asLong() + "/access_tokens",
+        JsonNode response = appClient.sendJson(
+                "POST",
+                "/app/installations/" + readInstallation().path("id").asLong() + "/access_tokens",
                 Map.of("repositories", List.of(name)));
         return Json.requireValue(response, "/token").asText();
     }

@@ -1,16 +1,17 @@
 package io.mergeq.codehost.github;
 
-import io.mergeq.config.CodeHostConfig;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.CodeHostConfig;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /** The REST and GraphQL APIs of one repository, as an App's installation uses them. Their rate limits are separate. */
 final class GitHubApi {
     private static final int PAGE_SIZE = 100;
@@ -26,7 +27,8 @@ final class GitHubApi {
     GitHubApi(CodeHostConfig config) {
         app = new AppAuthenticator(config);
         repository = new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), app::getInstallationToken);
-        graphQl = new JsonClient(config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql", app::getInstallationToken);
+        graphQl = new JsonClient(
+                config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql", app::getInstallationToken);
         String[] names = config.repository().split("/", 2);
         repositoryVariables = Map.of("owner", names[0], "name", names[1]);
     }
@@ -48,12 +50,16 @@ final class GitHubApi {
     JsonNode queryRepository(String selection, Map<String, String> variables) {
         Map<String, Object> allVariables = new TreeMap<>(repositoryVariables);
         allVariables.putAll(variables);
-        String declarations = allVariables.keySet().stream().map(name -> "$" + name + ": String!").collect(Collectors.joining(", "));
+        String declarations = allVariables.keySet().stream()
+                .map(name -> "$" + name + ": String!")
+                .collect(Collectors.joining(", "));
         String query = "query(" + declarations + ") { repository(owner: $owner, name: $name) { " + selection + " } }";
         JsonNode response = graphQl.sendJson("POST", "", Map.of("query", query, "variables", allVariables));
         for (JsonNode error : response.path("errors")) {
-            if (!error.path("type").asText().equals("NOT_FOUND") || error.path("path").size() != 2) {
-                throw new CodeHostException("a GraphQL query failed: " + error.path("message").asText());
+            if (!error.path("type").asText().equals("NOT_FOUND")
+                    || error.path("path").size() != 2) {
+                throw new CodeHostException(
+                        "a GraphQL query failed: " + error.path("message").asText());
             }
         }
         return Json.requireValue(response, "/data/repository");

@@ -1,31 +1,31 @@
 package io.mergeq.codehost.github;
 
+import com.google.common.base.Ascii;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
-import io.mergeq.config.CodeHostConfig;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
-import io.mergeq.config.LandingConfig;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.base.Ascii;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A GitHub repository, accessed as a GitHub App. It stays within the smallest limits of an installation: 5,000 REST requests
  * and 5,000 GraphQL points an hour, and 80 content-creating requests a minute and 500 an hour.
@@ -45,13 +45,17 @@ public final class GitHubHost implements CodeHost {
     private static final Duration MERGE_DETECTION_TIMEOUT = Duration.ofMinutes(10);
 
     private final CodeHostConfig config;
-    private final LandingConfig landing; private final GitHubApi api;
+    private final LandingConfig landing;
+    private final GitHubApi api;
     private final GitHubReader reader;
     private final SlidingWindowLimit writeLimit = new SlidingWindowLimit(MAX_WRITES_PER_MINUTE, Duration.ofMinutes(1));
     private final SlidingWindowLimit commentLimit = new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1));
-private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder().expireAfterAccess(MERGE_DETECTION_TIMEOUT).build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
+    private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder()
+            .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
+            .build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
 
-    public GitHubHost(CodeHostConfig config, LandingConfig landing) { this.landing = landing;
+    public GitHubHost(CodeHostConfig config, LandingConfig landing) {
+        this.landing = landing;
         this.config = config;
         this.api = new GitHubApi(config);
         this.reader = new GitHubReader(api, config.label());
@@ -79,16 +83,28 @@ private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.ne
 
     @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
-        return Lists.partition(numbers, GitHubReader.BATCH_SIZE).stream().flatMap(batch -> reader.readBatch(batch).stream())
+        return Lists.partition(numbers, GitHubReader.BATCH_SIZE).stream()
+                .flatMap(batch -> reader.readBatch(batch).stream())
                 .collect(Collectors.toMap(PullRequest::number, Function.identity()));
     }
 
     @Override
     public void setStatus(PullRequest pullRequest, CommitStatus status) {
-        Map<String, Object> fields = new HashMap<>(Map.of("name", STATUS_NAME, "details_url", status.url(),
-                "output", Map.of("title", status.description(), "summary", "See [the merge queue](" + status.url() + ").")));
-        fields.putAll(status.state() == CommitStatus.State.PENDING ? Map.of("status", "in_progress")
-                : Map.of("status", "completed", "conclusion", Ascii.toLowerCase(status.state().name())));
+        Map<String, Object> fields = new HashMap<>(Map.of(
+                "name",
+                STATUS_NAME,
+                "details_url",
+                status.url(),
+                "output",
+                Map.of("title", status.description(), "summary", "See [the merge queue](" + status.url() + ").")));
+        fields.putAll(
+                status.state() == CommitStatus.State.PENDING
+                        ? Map.of("status", "in_progress")
+                        : Map.of(
+                                "status",
+                                "completed",
+                                "conclusion",
+                                Ascii.toLowerCase(status.state().name())));
         Long checkRunId = reader.findCheckRunId(pullRequest.headCommit());
         // A completed check run cannot be reopened, but a new one with the same name replaces it.
         if (checkRunId != null && pullRequest.hasPendingStatus()) {
@@ -131,7 +147,8 @@ private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.ne
     /** No request marks a pull request as merged. GitHub detects a merge commit, and a squashed pull request is closed. */
     @Override
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
-if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE && Instant.now().isBefore(detectionDeadlines.getUnchecked(landedCommit))) {
+        if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE
+                && Instant.now().isBefore(detectionDeadlines.getUnchecked(landedCommit))) {
             return false;
         }
         sendWrite("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
@@ -141,7 +158,8 @@ if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE && Instant.now().is
     @Override
     public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
         JsonClient administrator = administratorToken
-                .map(token -> new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value)).orElse(api.repository);
+                .map(token -> new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value))
+                .orElse(api.repository);
         return new GitHubSetup(config, api, administrator).listRequirements(webhookUrls);
     }
 
@@ -153,6 +171,7 @@ if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE && Instant.now().is
     }
 
     private static CodeHostException createWriteLimitError() {
-        return new CodeHostException("a write to GitHub is deferred, because " + MAX_WRITES_PER_MINUTE + " were sent in the last minute");
+        return new CodeHostException(
+                "a write to GitHub is deferred, because " + MAX_WRITES_PER_MINUTE + " were sent in the last minute");
     }
 }

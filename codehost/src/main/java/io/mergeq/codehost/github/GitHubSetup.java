@@ -1,18 +1,19 @@
 package io.mergeq.codehost.github;
 
-import io.mergeq.config.CodeHostConfig;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
-import io.mergeq.config.LandingConfig;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.LandingConfig;
+import java.net.URI;
 import java.util.ArrayList;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.net.URI;
+
 /**
  * Checks and configures a GitHub App and its repository. Existing rulesets are never modified.
  *
@@ -25,20 +26,29 @@ record GitHubSetup(CodeHostConfig config, GitHubApi api, JsonClient administrato
 
     List<SetupRequirement> listRequirements(List<URI> webhookUrls) {
         JsonNode installation = api.app.readInstallation();
-        String defaultBranch = Json.requireValue(api.repository.getJson(""), "/default_branch").asText();
+        String defaultBranch =
+                Json.requireValue(api.repository.getJson(""), "/default_branch").asText();
         List<SetupRequirement> requirements = new ArrayList<>();
         WRITE_PERMISSIONS.forEach(name -> requirements.add(requirePermission(installation, name, "write")));
         READ_PERMISSIONS.forEach(name -> requirements.add(requirePermission(installation, name, "read")));
-        requirements.add(new SetupRequirement("the App subscribes to the events " + String.join(", ", EVENTS),
-                () -> Json.listTexts(installation.path("events")).containsAll(EVENTS), null));
-        requirements.add(new SetupRequirement("the label " + config.label() + " exists",
+        requirements.add(new SetupRequirement(
+                "the App subscribes to the events " + String.join(", ", EVENTS),
+                () -> Json.listTexts(installation.path("events")).containsAll(EVENTS),
+                null));
+        requirements.add(new SetupRequirement(
+                "the label " + config.label() + " exists",
                 () -> Json.containsName(api.listPages("/labels"), config.label()),
                 () -> api.repository.sendJson("POST", "/labels", Map.of("name", config.label(), "color", "1f6feb"))));
         for (String branch : List.of(defaultBranch, LandingConfig.FENCE_BRANCH)) {
-            requirements.add(new SetupRequirement("a ruleset restricts updates of branch " + branch,
-                    () -> api.listBranchRules(branch).stream().anyMatch(rule -> rule.path("type").asText().equals("update")),
+            requirements.add(new SetupRequirement(
+                    "a ruleset restricts updates of branch " + branch,
+                    () -> api.listBranchRules(branch).stream()
+                            .anyMatch(rule -> rule.path("type").asText().equals("update")),
                     () -> createRuleset(branch)));
-            requirements.add(new SetupRequirement("the App may always bypass every ruleset of branch " + branch, () -> canBypassRulesets(branch), null));
+            requirements.add(new SetupRequirement(
+                    "the App may always bypass every ruleset of branch " + branch,
+                    () -> canBypassRulesets(branch),
+                    null));
         }
         webhookUrls.stream().findFirst().map(this::requireWebhook).ifPresent(requirements::add);
         return requirements;
@@ -46,27 +56,50 @@ record GitHubSetup(CodeHostConfig config, GitHubApi api, JsonClient administrato
 
     private static SetupRequirement requirePermission(JsonNode installation, String name, String level) {
         String actual = installation.path("permissions").path(name).asText();
-        return new SetupRequirement("the App has " + level + " permission for " + name, () -> actual.equals(level) || actual.equals("write"), null);
+        return new SetupRequirement(
+                "the App has " + level + " permission for " + name,
+                () -> actual.equals(level) || actual.equals("write"),
+                null);
     }
 
     private boolean canBypassRulesets(String branch) {
-        return api.listBranchRules(branch).stream().map(rule -> rule.path("ruleset_id").asLong()).distinct()
-                .map(id -> api.repository.getJson("/rulesets/" + id).path("current_user_can_bypass").asText())
+        return api.listBranchRules(branch).stream()
+                .map(rule -> rule.path("ruleset_id").asLong())
+                .distinct()
+                .map(id -> api.repository
+                        .getJson("/rulesets/" + id)
+                        .path("current_user_can_bypass")
+                        .asText())
                 .allMatch(Set.of("always", "exempt")::contains);
     }
 
     private void createRuleset(String branch) {
-        administrator.sendJson("POST", "/rulesets", Map.of(
-                "name", "mergeq: " + branch, "target", "branch", "enforcement", "active",
-                "conditions", Map.of("ref_name", Map.of("include", List.of("refs/heads/" + branch), "exclude", List.of())),
-                "bypass_actors", List.of(Map.of("actor_id", api.app.getAppId(), "actor_type", "Integration", "bypass_mode", "always")),
-                "rules", Stream.of("creation", "update", "deletion").map(type -> Map.of("type", type)).toList()));
+        administrator.sendJson(
+                "POST",
+                "/rulesets",
+                Map.of(
+                        "name",
+                        "mergeq: " + branch,
+                        "target",
+                        "branch",
+                        "enforcement",
+                        "active",
+                        "conditions",
+                        Map.of("ref_name", Map.of("include", List.of("refs/heads/" + branch), "exclude", List.of())),
+                        "bypass_actors",
+                        List.of(Map.of(
+                                "actor_id", api.app.getAppId(), "actor_type", "Integration", "bypass_mode", "always")),
+                        "rules",
+                        Stream.of("creation", "update", "deletion")
+                                .map(type -> Map.of("type", type))
+                                .toList()));
     }
 
     private SetupRequirement requireWebhook(URI url) {
         JsonClient client = api.app.getAppClient();
         Map<String, String> settings = WebhookHint.createWebhookSettings(url, config.webhookSecret());
-        return new SetupRequirement("the App sends webhooks to " + url,
+        return new SetupRequirement(
+                "the App sends webhooks to " + url,
                 () -> client.getJson("/app/hook/config").path("url").asText().equals(settings.get("url")),
                 () -> client.sendJson("PATCH", "/app/hook/config", settings));
     }

@@ -1,8 +1,9 @@
 package io.mergeq.codehost.github;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.time.Duration;
+
 /** Permits at most {@code maxCount} events in any period of length {@code window}. Thread-safe. */
 final class SlidingWindowLimit {
     private final int maxCount;

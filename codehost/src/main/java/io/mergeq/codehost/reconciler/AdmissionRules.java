@@ -1,10 +1,11 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
-import org.jspecify.annotations.Nullable;
+import io.mergeq.core.queue.ChangeId;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Decides whether a pull request may be in the queue. The reconciler and the check before landing share these rules. */
 record AdmissionRules(CodeHost host, PullRequestQueue queue) {
     /** Describes why {@code pullRequest} cannot be in the queue, whatever branch it targets. */
@@ -19,7 +20,9 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (!labelEvent.userCanWrite()) {
             return Optional.of(labelEvent.user() + " added the label, but has no write permission");
         }
-        return pullRequest.draft() ? Optional.of("the pull request is a draft") : Optional.ofNullable(pullRequest.unmetRequirement());
+        return pullRequest.draft()
+                ? Optional.of("the pull request is a draft")
+                : Optional.ofNullable(pullRequest.unmetRequirement());
     }
 
     /** Describes why the pending {@code entry} must be cancelled. {@code pullRequest} is null if it was deleted. */

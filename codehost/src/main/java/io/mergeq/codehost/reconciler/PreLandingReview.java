@@ -1,17 +1,18 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Reads pull requests again just before their changes land, so that safety depends on neither webhooks nor polling. */
 public final class PreLandingReview {
     private final CodeHost host;
@@ -34,7 +35,8 @@ public final class PreLandingReview {
         for (ChangeId id : changes) {
             queue.findEntry(id).ifPresentOrElse(entries::add, () -> withdrawChange(id, "only pull requests can land"));
         }
-        Map<Long, PullRequest> pullRequests = host.readPullRequests(Lists.transform(entries, entry -> entry.origin().number()));
+        Map<Long, PullRequest> pullRequests = host.readPullRequests(
+                Lists.transform(entries, entry -> entry.origin().number()));
         Set<ChangeId> blockedChanges = new HashSet<>(changes);
         for (QueueEntry entry : entries) {
             if (prepareEntry(entry, pullRequests.get(entry.origin().number()), changes)) {

@@ -4,8 +4,9 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.PullRequestOrigin;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The replicated queue, as the reconciler uses it. Methods are thread-safe, block, and throw an unchecked exception without
  * a quorum. Reads are linearizable.
@@ -13,7 +14,7 @@ import java.util.Optional;
 public interface PullRequestQueue {
     /**
      * What a pending change waits for.
-     
+     *
      */
     record Progress(String summary, @Nullable Instant expectedLandTime) {}
 

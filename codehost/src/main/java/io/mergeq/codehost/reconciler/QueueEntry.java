@@ -1,16 +1,21 @@
 package io.mergeq.codehost.reconciler;
 
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.PullRequestOrigin;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The change that one attempt to land a pull request created.
  *
  * @param commit the head commit that was submitted
  * @param verdict null while the change is pending
  */
-public record QueueEntry(ChangeId id, String commit, PullRequestOrigin origin, @Nullable Verdict verdict) {
+public record QueueEntry(
+        ChangeId id,
+        String commit,
+        PullRequestOrigin origin,
+        @Nullable Verdict verdict) {
     /** Starts the actor of a cancellation that the state of the pull request caused. No user name has a space. */
     static final String WITHDRAWAL_ACTOR_PREFIX = "the code host: ";
 

@@ -1,16 +1,17 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.codehost.CodeHost;
-import io.mergeq.config.CodeHostConfig;
-import io.mergeq.codehost.PullRequest;
-import io.mergeq.git.PullRequestOrigin;
-import io.mergeq.core.queue.Verdict;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import org.jspecify.annotations.Nullable;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.PullRequestOrigin;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Brings one pull request and the queue into agreement. It compares their current states and ignores how they came about, and
  * each of its actions is idempotent. It may therefore stop anywhere, or run beside the reconciler of a deposed leader.
@@ -35,7 +36,8 @@ final class Reconciler {
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
     private final StatusReporter reporter;
-    private final Cache<String, String> landedCommitsByBranch = CacheBuilder.newBuilder().maximumSize(MAX_LANDED_BRANCH_COUNT).build();
+    private final Cache<String, String> landedCommitsByBranch =
+            CacheBuilder.newBuilder().maximumSize(MAX_LANDED_BRANCH_COUNT).build();
 
     Reconciler(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
         this.host = host;
@@ -67,7 +69,9 @@ final class Reconciler {
                 return outcome.get();
             }
         }
-        return pullRequest == null ? Outcome.FINISHED : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt));
+        return pullRequest == null
+                ? Outcome.FINISHED
+                : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt));
     }
 
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
@@ -80,9 +84,11 @@ final class Reconciler {
 
     /** Returns empty if the pull request has been labelled again since {@code entry}. */
     private Optional<Outcome> publishVerdict(PullRequest pullRequest, QueueEntry entry) {
-        if (entry.verdict() instanceof Verdict.Landed landed && pullRequest.headCommit().equals(entry.commit())) {
+        if (entry.verdict() instanceof Verdict.Landed landed
+                && pullRequest.headCommit().equals(entry.commit())) {
             reporter.reportVerdict(pullRequest, entry);
-            boolean closed = !pullRequest.open() || host.markMerged(pullRequest, Objects.requireNonNull(landed.commit()));
+            boolean closed =
+                    !pullRequest.open() || host.markMerged(pullRequest, Objects.requireNonNull(landed.commit()));
             return Optional.of(closed ? Outcome.FINISHED : Outcome.INCOMPLETE);
         }
         if (AdmissionRules.isRequestedBy(entry, pullRequest)) {
@@ -114,9 +120,15 @@ final class Reconciler {
                 unmetCondition = Optional.of(rules.describeWrongBase(pullRequest));
             }
         }
-        PullRequestOrigin origin = new PullRequestOrigin(pullRequest.number(), pullRequest.url(), pullRequest.title(),
-                pullRequest.headBranch(), labelEvent.id(), baseChangeId);
-        Optional<String> refusal = unmetCondition.or(() -> queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user()));
+        PullRequestOrigin origin = new PullRequestOrigin(
+                pullRequest.number(),
+                pullRequest.url(),
+                pullRequest.title(),
+                pullRequest.headBranch(),
+                labelEvent.id(),
+                baseChangeId);
+        Optional<String> refusal =
+                unmetCondition.or(() -> queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user()));
         if (refusal.isPresent()) {
             reporter.reportWaiting(pullRequest, refusal.get());
             return unmetCondition.isPresent() ? Outcome.WAITING : Outcome.INCOMPLETE;
@@ -130,8 +142,13 @@ final class Reconciler {
 
     /** A protected branch, such as a release branch, is a destination of its own and never part of a stack. */
     private @Nullable String findPendingChangeId(PullRequest.BaseBranch base) {
-        return base.isProtected() ? null : queue.listPendingEntries().stream()
-                .filter(entry -> base.name().equals(entry.origin().headBranch()) && base.commit().equals(entry.commit()))
-                .map(entry -> entry.id().value()).findFirst().orElse(null);
+        return base.isProtected()
+                ? null
+                : queue.listPendingEntries().stream()
+                        .filter(entry -> base.name().equals(entry.origin().headBranch())
+                                && base.commit().equals(entry.commit()))
+                        .map(entry -> entry.id().value())
+                        .findFirst()
+                        .orElse(null);
     }
 }

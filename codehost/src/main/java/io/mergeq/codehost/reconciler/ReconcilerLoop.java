@@ -1,29 +1,30 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.codehost.CodeHost;
-import io.mergeq.config.CodeHostConfig;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.WebhookHint;
-import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.RateLimiter;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
+import io.mergeq.config.CodeHostConfig;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.List;
-import com.google.common.collect.Lists;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import java.util.concurrent.ThreadFactory;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import java.util.TreeSet;
+
 /**
  * Decides when each pull request is reconciled, during one term of a leader. It keeps nothing that a new leader needs.
  *
@@ -45,7 +46,10 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final Duration pollInterval;
     private final Reconciler reconciler;
     private final WorkQueue work = new WorkQueue();
-    private final ThreadFactory threadFactory = new ThreadFactoryBuilder().setNameFormat("mergeq-code-host-%d").setDaemon(true).build();
+    private final ThreadFactory threadFactory = new ThreadFactoryBuilder()
+            .setNameFormat("mergeq-code-host-%d")
+            .setDaemon(true)
+            .build();
     private final ExecutorService loopThreads = Executors.newCachedThreadPool(threadFactory);
     private final ExecutorService actionThreads = Executors.newFixedThreadPool(ACTION_THREAD_COUNT, threadFactory);
     private final RateLimiter warningLimiter = RateLimiter.create(0.2);
@@ -125,7 +129,9 @@ public final class ReconcilerLoop implements AutoCloseable {
 
     private void pollQueue() {
         Set<Long> expectedNumbers = Set.copyOf(queuedNumbers);
-        Set<Long> pendingNumbers = queue.listPendingEntries().stream().map(entry -> entry.origin().number()).collect(Collectors.toSet());
+        Set<Long> pendingNumbers = queue.listPendingEntries().stream()
+                .map(entry -> entry.origin().number())
+                .collect(Collectors.toSet());
         queuedNumbers.addAll(pendingNumbers);
         queuedNumbers.removeAll(Sets.difference(expectedNumbers, pendingNumbers));
         Sets.difference(expectedNumbers, pendingNumbers).forEach(this::scheduleNow);
@@ -136,7 +142,8 @@ public final class ReconcilerLoop implements AutoCloseable {
         if (!verdictsRecovered) {
             List<QueueEntry> entries = queue.listRecentFinalEntries(RECOVERED_VERDICT_COUNT);
             entries.forEach(reconciler::recordFinalEntry);
-            Lists.reverse(entries).forEach(entry -> work.scheduleNumber(entry.origin().number(), MIN_RETRY_DELAY));
+            Lists.reverse(entries)
+                    .forEach(entry -> work.scheduleNumber(entry.origin().number(), MIN_RETRY_DELAY));
             verdictsRecovered = true;
         }
     }
@@ -146,7 +153,8 @@ public final class ReconcilerLoop implements AutoCloseable {
         try {
             Map<Long, PullRequest> pullRequests = host.readPullRequests(numbers);
             trackedPullRequests.putAll(pullRequests);
-            numbers.forEach(number -> actionThreads.execute(() -> reconcilePullRequest(number, pullRequests.get(number))));
+            numbers.forEach(
+                    number -> actionThreads.execute(() -> reconcilePullRequest(number, pullRequests.get(number))));
         } catch (RuntimeException e) {
             numbers.forEach(number -> scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE));
             throw e;
@@ -157,8 +165,10 @@ public final class ReconcilerLoop implements AutoCloseable {
         Reconciler.Outcome outcome = Reconciler.Outcome.INCOMPLETE;
         try {
             outcome = reconciler.reconcilePullRequest(number, pullRequest);
-            if (pullRequest != null && (outcome == Reconciler.Outcome.QUEUED || outcome == Reconciler.Outcome.FINISHED)) {
-                scheduleMatching(child -> child.base().name().equals(pullRequest.headBranch()) && !queuedNumbers.contains(child.number()));
+            if (pullRequest != null
+                    && (outcome == Reconciler.Outcome.QUEUED || outcome == Reconciler.Outcome.FINISHED)) {
+                scheduleMatching(child -> child.base().name().equals(pullRequest.headBranch())
+                        && !queuedNumbers.contains(child.number()));
             }
         } catch (RuntimeException e) {
             logFailure(e);
@@ -177,15 +187,22 @@ public final class ReconcilerLoop implements AutoCloseable {
                 queuedNumbers.add(number);
                 work.scheduleNumber(number, pollInterval.multipliedBy(POLLS_PER_QUEUED_READ));
             }
-            case INCOMPLETE -> work.scheduleNumber(number, retryDelays.merge(number, MIN_RETRY_DELAY,
-                    (delay, unused) -> Comparators.min(delay.multipliedBy(2), pollInterval)));
+            case INCOMPLETE ->
+                work.scheduleNumber(
+                        number,
+                        retryDelays.merge(
+                                number,
+                                MIN_RETRY_DELAY,
+                                (delay, unused) -> Comparators.min(delay.multipliedBy(2), pollInterval)));
             case FINISHED -> trackedPullRequests.remove(number);
         }
         work.releaseNumber(number);
     }
 
     private void scheduleMatching(Predicate<PullRequest> predicate) {
-        trackedPullRequests.values().stream().filter(predicate).forEach(pullRequest -> scheduleNow(pullRequest.number()));
+        trackedPullRequests.values().stream()
+                .filter(predicate)
+                .forEach(pullRequest -> scheduleNow(pullRequest.number()));
     }
 
     private void scheduleNow(long number) {

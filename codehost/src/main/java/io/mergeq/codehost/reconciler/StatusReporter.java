@@ -1,22 +1,24 @@
 package io.mergeq.codehost.reconciler;
 
-import io.mergeq.core.queue.ChangeId;
+import com.google.common.base.Ascii;
 import io.mergeq.codehost.CodeHost;
-import io.mergeq.config.CodeHostConfig;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
-import com.google.common.base.Ascii;
-import java.time.format.DateTimeFormatter;
 import java.time.Instant;
-import java.util.Locale;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+
 /** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
 record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
-    
+
     private static final int MAX_REASON_LENGTH = 4_000;
     private static final long ESTIMATE_STEP_S = 300;
-    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter TIME_FORMAT =
+            DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     void reportWaiting(PullRequest pullRequest, String reason) {
         writeStatus(pullRequest, CommitStatus.State.PENDING, "Not queued yet: " + reason, config.publicUrl() + "/");
@@ -64,21 +66,24 @@ record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig conf
             // In an indented code block, text from builds and file names is neither Markdown nor a mention.
             text = "Commit " + entry.commit() + " failed in the merge queue:\n\n"
                     + Ascii.truncate(failed.message(), MAX_REASON_LENGTH, "...").indent(4)
-                    + "\nSee " + link + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
+                    + "\nSee " + link
+                    + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";
         } else {
-            text = "Commit " + entry.commit() + " landed as " + link + ". The commits that were pushed meanwhile did not land.";
+            text = "Commit " + entry.commit() + " landed as " + link
+                    + ". The commits that were pushed meanwhile did not land.";
         }
-        host.addCommentOnce(entry.origin().number(), entry.id() + " " + entry.origin().labelEventId(),
+        host.addCommentOnce(
+                entry.origin().number(),
+                entry.id() + " " + entry.origin().labelEventId(),
                 text + " To queue this pull request again, add the label `" + config.label() + "`.");
     }
 
-    
-
     /** Rounds up, so that a small change of the estimate causes no write. */
     private static String formatEstimate(Instant time) {
-        return TIME_FORMAT.format(Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S));
+        return TIME_FORMAT.format(
+                Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S));
     }
 
     private String formatChangeUrl(ChangeId id) {

@@ -1,8 +1,8 @@
 package io.mergeq.codehost.reconciler;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+
 /**
  * The pull requests to read, by due time. Requests for one number are merged, and a number is given to one thread at a time.
  * Thread-safe.
@@ -20,7 +21,8 @@ final class WorkQueue {
     /** Immediate items precede all others, however overdue those are. */
     private record Item(boolean delayed, long dueAtNs, long number) {}
 
-    private static final Comparator<Item> ORDER = Comparator.comparing(Item::delayed).thenComparingLong(Item::dueAtNs).thenComparingLong(Item::number);
+    private static final Comparator<Item> ORDER =
+            Comparator.comparing(Item::delayed).thenComparingLong(Item::dueAtNs).thenComparingLong(Item::number);
 
     private final Map<Long, Item> itemsByNumber = new HashMap<>();
     private final Set<Long> activeNumbers = new HashSet<>();
@@ -70,6 +72,8 @@ final class WorkQueue {
     }
 
     private long computeDelayNs() {
-        return availableItems.isEmpty() ? Long.MAX_VALUE : availableItems.first().dueAtNs() - System.nanoTime();
+        return availableItems.isEmpty()
+                ? Long.MAX_VALUE
+                : availableItems.first().dueAtNs() - System.nanoTime();
     }
 }

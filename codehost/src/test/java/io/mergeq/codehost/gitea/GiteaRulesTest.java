@@ -1,15 +1,29 @@
 package io.mergeq.codehost.gitea;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CommitStatus;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class GiteaRulesTest {
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"* | ci / test (pull_request) | true", "ci / * (push) | ci / a/b (push) | true", "ci/{a,b} | ci/b | true",
-        "ci | ci/lint | false", "a.b | axb | false", "[ | [ | true", "\u6d4b* | \u6d4b\u8bd5 | true"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "* | ci / test (pull_request) | true",
+                "ci / * (push) | ci / a/b (push) | true",
+                "ci/{a,b} | ci/b | true",
+                "ci | ci/lint | false",
+                "a.b | axb | false",
+                "[ | [ | true",
+                "\u6d4b* | \u6d4b\u8bd5 | true"
+            })
     void patternsMatchStatusNames(String pattern, String name, boolean expected) {
-        assertThat(GiteaRules.parsePattern(pattern).matcher().test(new BranchRules.Check(name, 0, CommitStatus.State.SUCCESS))).isEqualTo(expected);
+        assertThat(GiteaRules.parsePattern(pattern)
+                        .matcher()
+                        .test(new BranchRules.Check(name, 0, CommitStatus.State.SUCCESS)))
+                .isEqualTo(expected);
     }
 }

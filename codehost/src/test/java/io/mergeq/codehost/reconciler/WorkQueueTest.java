@@ -1,8 +1,10 @@
 package io.mergeq.codehost.reconciler;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class WorkQueueTest {
     private final WorkQueue work = new WorkQueue();
 

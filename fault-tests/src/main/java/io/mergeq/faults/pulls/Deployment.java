@@ -1,0 +1,178 @@
+package io.mergeq.faults.pulls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.io.Closer;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.cluster.ClusterDirectory;
+import io.mergeq.cli.cluster.LocalCluster;
+import io.mergeq.cli.cluster.LocalNode;
+import io.mergeq.cli.cluster.NodeRole;
+import io.mergeq.cli.cluster.Polling;
+import io.mergeq.cli.node.NodeRunner;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.faults.git.ProcessTreeSampler;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A code host and a cluster that is connected to it, both set up with the commands that an operator uses. */
+final class Deployment implements Closeable {
+    private final Closer resources = Closer.create();
+    private final ProcessTreeSampler sampler = new ProcessTreeSampler();
+    private final Path root;
+    private final TestHost host;
+    private final TestRepository repository;
+    private final QueueClient client;
+    private final WebhookProxy webhooks;
+    private final Duration timeout;
+    private final List<TestPullRequest> pullRequests = new CopyOnWriteArrayList<>();
+
+    /** Engineers wait during an outage of the host, whereas mergeq's requests fail. */
+    private final ReentrantReadWriteLock outageLock = new ReentrantReadWriteLock(true);
+
+    /** @param clusterArguments further arguments of {@code mergeq cluster up} */
+    record Settings(long seed, int budget, Duration buildDuration, List<String> clusterArguments) {}
+
+    /** Starts a cluster in {@code root} for the repository of {@code host}, and takes over closing that host. */
+    Deployment(Path root, TestHost host, Settings settings) throws IOException {
+        this.root = root;
+        this.host = resources.register(host);
+        this.timeout = Duration.ofMinutes(5).plus(settings.buildDuration().multipliedBy(20));
+        try {
+            repository = new TestRepository(root.resolve("clone"));
+            repository.runGit("push", host.getPushUrl(TestHost.WRITERS.get(0)), "main", "main:release");
+            host.protectMainline();
+            resources.register(() -> runMergeq(List.of("cluster", "down")));
+            String buildCommand = "exec bash build.sh " + sampler.getProcessTag() + "$MERGEQ_BUILD_ID "
+                    + settings.buildDuration().toMillis() / 1e3;
+            runMergeq(Iterables.concat(
+                    List.of(
+                            "cluster",
+                            "up",
+                            "--repository=" + host.getCloneUrl(),
+                            "--build-command=" + buildCommand,
+                            "--budget=" + settings.budget()),
+                    settings.clusterArguments()));
+            ClientConfig clientConfig = ClientConfig.load(getClusterDirectory().getClientConfigFile());
+            client = new QueueClient(clientConfig, timeout);
+            webhooks = resources.register(new WebhookProxy(clientConfig.urls(), settings.seed()));
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Creates a temporary directory that Gitea can reach when it runs as another user. */
+    static Path createDirectory() throws IOException {
+        return Files.setPosixFilePermissions(
+                Files.createTempDirectory("mergeq-pull-requests-"), PosixFilePermissions.fromString("rwx--x--x"));
+    }
+
+    /** Runs {@code mergeq connect} with further {@code arguments}, and returns its output. */
+    String connectHost(String... arguments) {
+        return runMergeq(Iterables.concat(
+                List.of("connect"),
+                host.getConnectArguments(),
+                List.of("--public-url=" + webhooks.getUrl()),
+                List.of(arguments)));
+    }
+
+    TestRepository getRepository() {
+        return repository;
+    }
+
+    QueueClient getClient() {
+        return client;
+    }
+
+    WebhookProxy getWebhooks() {
+        return webhooks;
+    }
+
+    ProcessTreeSampler getSampler() {
+        return sampler;
+    }
+
+    /** Returns every pull request that has been opened. */
+    List<TestPullRequest> getPullRequests() {
+        return pullRequests;
+    }
+
+    ClusterDirectory getClusterDirectory() {
+        return new ClusterDirectory(root.resolve("cluster"));
+    }
+
+    <T> T queryHost(Function<TestHost, T> query) {
+        outageLock.readLock().lock();
+        try {
+            return query.apply(host);
+        } finally {
+            outageLock.readLock().unlock();
+        }
+    }
+
+    void updateHost(Consumer<TestHost> update) {
+        queryHost(available -> {
+            update.accept(available);
+            return true;
+        });
+    }
+
+    void restartHost(Duration outage) throws IOException, InterruptedException {
+        outageLock.writeLock().lock();
+        try {
+            host.restartServer(outage);
+        } finally {
+            outageLock.writeLock().unlock();
+        }
+    }
+
+    /** Ends the leader with SIGKILL, and starts it again after {@code outage}. */
+    void killLeader(Duration outage) throws IOException, InterruptedException {
+        List<LocalNode> coordinators = LocalCluster.load(getClusterDirectory()).listNodes(NodeRole.COORDINATOR);
+        waitUntil(
+                "a leader",
+                () -> coordinators.stream()
+                        .filter(node -> client.getNodeStatus(node.findUrl().orElseThrow())
+                                .leader())
+                        .findFirst()
+                        .flatMap(LocalNode::findProcess)
+                        .map(ProcessHandle::destroyForcibly)
+                        .orElse(false));
+        Thread.sleep(outage.toMillis());
+        runMergeq(List.of("cluster", "up"));
+    }
+
+    void waitUntil(String description, BooleanSupplier condition) {
+        Polling.requireCondition(description, condition, timeout);
+    }
+
+    /** Runs a command on this cluster's directory, and returns its output. */
+    String runMergeq(Iterable<String> arguments) {
+        ProcessBuilder builder =
+                new ProcessBuilder(System.getProperty("mergeq.launcher", Programs.resolveInCheckout("mergeq")));
+        arguments.forEach(builder.command()::add);
+        builder.command().add("--data-dir=" + getClusterDirectory().root());
+        builder.environment()
+                .put(
+                        NodeRunner.OWNER_PID_VARIABLE,
+                        Long.toString(ProcessHandle.current().pid()));
+        return new String(Programs.runProcess(builder, new byte[0]), UTF_8);
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+}

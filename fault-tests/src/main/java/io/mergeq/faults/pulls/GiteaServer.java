@@ -1,0 +1,225 @@
+package io.mergeq.faults.pulls;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import io.mergeq.cli.cluster.Polling;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.JsonClient;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.HostPort;
+import io.mergeq.verification.cluster.CheckResult;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A real Gitea. mergeq's account starts without any permission on the repository. */
+public final class GiteaServer implements TestHost {
+    private static final String ADMINISTRATOR = "root";
+    private static final String BOT = "mergeq-bot";
+    private static final String PASSWORD = "test-password";
+    private static final String REPOSITORY_PATH = "/repos/" + REPOSITORY;
+
+    private final Path directory;
+    private final String address;
+    private final ServerProcess process;
+    private final JsonClient client;
+
+    /** Starts a server with its files in {@code directory}, whose ancestors every user must be able to search. */
+    public GiteaServer(Path directory, int port) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.address = HostPort.LOOPBACK_HOST + ":" + port;
+        this.process = new ServerProcess(
+                directory.resolve("console.log"),
+                port,
+                Programs.resolveInCheckout("tools/start-gitea"),
+                directory.toString(),
+                Integer.toString(port));
+        String token = Files.readString(directory.resolve("admin-token")).strip();
+        this.client = new JsonClient("http://" + address + "/api/v1", () -> token);
+        createRepository();
+    }
+
+    private void createRepository() throws IOException {
+        for (String user : Iterables.concat(WRITERS, List.of(CONTRIBUTOR, BOT))) {
+            client.sendJson(
+                    "POST",
+                    "/admin/users",
+                    Map.of(
+                            "username",
+                            user,
+                            "email",
+                            user + "@example.com",
+                            "password",
+                            PASSWORD,
+                            "must_change_password",
+                            false));
+        }
+        client.sendJson("POST", "/orgs", Map.of("username", "wutong"));
+        client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "monorepo", "default_branch", "main"));
+        WRITERS.forEach(user -> setPermission(user, "write"));
+        // Only a password can create a token.
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + address + "/api/v1/users/" + BOT + "/tokens"))
+                .header(
+                        "Authorization",
+                        "Basic " + Base64.getEncoder().encodeToString((BOT + ":" + PASSWORD).getBytes(UTF_8)))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"name\": \"mergeq\", \"scopes\": [\"write:repository\", \"write:issue\", \"read:user\"]}"))
+                .build();
+        String response = HttpClient.newHttpClient()
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .join()
+                .body();
+        Files.writeString(
+                directory.resolve("bot-token"),
+                Json.MAPPER.readTree(response).required("sha1").asText());
+    }
+
+    public void setPermission(String user, String permission) {
+        sendAsUser(ADMINISTRATOR, "PUT", "/collaborators/" + user, Map.of("permission", permission));
+    }
+
+    @Override
+    public String getCloneUrl() {
+        return "http://" + address + "/" + REPOSITORY + ".git";
+    }
+
+    @Override
+    public String getPushUrl(String user) {
+        return "http://" + user + ":" + PASSWORD + "@" + address + "/"
+                + (user.equals(CONTRIBUTOR) ? user + "/monorepo" : REPOSITORY) + ".git";
+    }
+
+    @Override
+    public List<String> getConnectArguments() {
+        return List.of(
+                "gitea",
+                "--token-file=" + directory.resolve("bot-token"),
+                "--admin-token-file=" + directory.resolve("admin-token"));
+    }
+
+    @Override
+    public void protectMainline() {
+        // Gitea processes the first push asynchronously.
+        Polling.requireCondition(
+                "the first push",
+                () -> !client.getJson(REPOSITORY_PATH).path("empty").asBoolean(),
+                Duration.ofMinutes(1));
+        sendAsUser(CONTRIBUTOR, "POST", "/forks", Map.of());
+        sendAsUser(
+                ADMINISTRATOR,
+                "POST",
+                "/branch_protections",
+                Map.of(
+                        "rule_name",
+                        "main",
+                        "required_approvals",
+                        1,
+                        "enable_status_check",
+                        true,
+                        "status_check_contexts",
+                        List.of("ci*")));
+    }
+
+    @Override
+    public long openPullRequest(String user, String branch, String baseBranch, String title) {
+        String head = user.equals(CONTRIBUTOR) ? user + ":" + branch : branch;
+        return sendAsUser(user, "POST", "/pulls", Map.of("head", head, "base", baseBranch, "title", title))
+                .required("number")
+                .asLong();
+    }
+
+    @Override
+    public void submitReview(long number, String user, String commit, boolean approves) {
+        sendAsUser(
+                user,
+                "POST",
+                "/pulls/" + number + "/reviews",
+                Map.of("commit_id", commit, "event", approves ? "APPROVED" : "REQUEST_CHANGES", "body", "Reviewed."));
+    }
+
+    @Override
+    public void dismissReviews(long number) {
+        String path = "/pulls/" + number + "/reviews";
+        for (JsonNode review : client.getJson(REPOSITORY_PATH + path)) {
+            sendAsUser(
+                    ADMINISTRATOR,
+                    "POST",
+                    path + "/" + review.path("id").asLong() + "/dismissals",
+                    Map.of("message", "Withdrawn."));
+        }
+    }
+
+    @Override
+    public void setRequiredCheck(String commit, boolean passed) {
+        sendAsUser(
+                ADMINISTRATOR,
+                "POST",
+                "/statuses/" + commit,
+                Map.of("context", REQUIRED_CHECK, "state", passed ? "success" : "failure"));
+    }
+
+    @Override
+    public void setLabel(long number, String user, boolean present) {
+        sendAsUser(
+                user,
+                "PUT",
+                "/issues/" + number + "/labels",
+                Map.of("labels", present ? List.of(CodeHostConfig.DEFAULT_LABEL) : List.of()));
+    }
+
+    @Override
+    public void closePullRequest(long number) {
+        sendAsUser(ADMINISTRATOR, "PATCH", "/pulls/" + number, Map.of("state", "closed"));
+    }
+
+    @Override
+    public View readPullRequest(long number) {
+        JsonNode pull = client.getJson(REPOSITORY_PATH + "/pulls/" + number);
+        JsonNode statuses = client.getJson(
+                        REPOSITORY_PATH + "/commits/" + pull.at("/head/sha").asText() + "/status")
+                .path("statuses");
+        return new View(
+                pull.path("state").asText().equals("open"),
+                pull.path("merged").asBoolean() ? pull.path("merge_commit_sha").asText() : null,
+                Json.containsName(pull.path("labels"), CodeHostConfig.DEFAULT_LABEL),
+                Json.streamElements(statuses)
+                        .filter(status -> status.path("context").asText().equals(CodeHost.STATUS_NAME))
+                        .map(status -> status.path("description").asText())
+                        .collect(Collectors.joining()),
+                client.getJson(REPOSITORY_PATH + "/issues/" + number + "/comments")
+                        .findValuesAsText("body"));
+    }
+
+    @Override
+    public void restartServer(Duration outage) throws IOException, InterruptedException {
+        process.restartProcess(outage);
+    }
+
+    @Override
+    public List<CheckResult> checkTraffic() {
+        return List.of();
+    }
+
+    @Override
+    public void close() {
+        process.close();
+    }
+
+    private JsonNode sendAsUser(String user, String method, String path, Object body) {
+        return client.sendJson(method, REPOSITORY_PATH + path + "?sudo=" + user, body);
+    }
+}

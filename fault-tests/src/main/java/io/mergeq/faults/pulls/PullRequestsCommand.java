@@ -1,0 +1,114 @@
+package io.mergeq.faults.pulls;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.Main;
+import io.mergeq.cli.OutputOptions;
+import io.mergeq.cli.Table;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.pulls.github.GitHubServer;
+import io.mergeq.verification.cluster.CheckResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code benchmarks/run pull-requests}. */
+@Command(
+        name = "benchmarks/run pull-requests",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Take pull requests to their final states while the leader, the servers and webhooks fail.")
+public final class PullRequestsCommand implements Callable<Integer> {
+    private static final Duration OUTAGE = Duration.ofSeconds(3);
+
+    @Option(names = "--github", description = "Use the GitHub test server instead of Gitea.")
+    private boolean usesGitHub;
+
+    @Option(names = "--scenarios", description = "The number of scenarios, each with one or two pull requests.")
+    private int scenarioCount = 300;
+
+    @Option(names = "--rate", description = "Scenarios per hour.")
+    private int ratePerHour = 1_200;
+
+    @Option(names = "--budget", description = "Maximum builds at once.")
+    private int budget = 12;
+
+    @Option(names = "--build-s", description = "The duration of a build.")
+    private int buildDurationS = 2;
+
+    @Option(
+            names = "--fault-interval-s",
+            description = "The time between faults. With 0, nothing fails and delays are comparable.")
+    private int faultIntervalS = 45;
+
+    @Option(names = "--seed", description = "The seed of the scenarios and the webhook faults.")
+    private long seed = 1;
+
+    @Option(names = "--connect-option", paramLabel = "OPTION", description = "An option for 'mergeq connect'.")
+    private List<String> connectOptions = new ArrayList<>();
+
+    @Mixin
+    private OutputOptions output = new OutputOptions();
+
+    record Result(List<CheckResult> checks, List<DelayReport.Delay> delays) {}
+
+    public static void main(String[] arguments) {
+        System.exit(Main.configureCommandLine(new CommandLine(new PullRequestsCommand()))
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Path root = Deployment.createDirectory();
+        output.getErrorWriter()
+                .printf(
+                        "Running %d scenarios with seed %d. After a failure, the files stay in %s%n",
+                        scenarioCount, seed, root)
+                .flush();
+        Result result = runScenarios(root);
+
+        output.printResult(result, writer -> {
+            Table checks = new Table("CHECK", "RESULT", "DETAIL");
+            result.checks().forEach(check -> checks.addRow(check.promise(), check.status(), check.detail()));
+            checks.printRows(writer);
+            Table delays = new Table("DELAY", "SAMPLES", "P50 MS", "P99 MS", "MAX MS");
+            result.delays()
+                    .forEach(delay -> delays.addRow(
+                            delay.name(), delay.sampleCount(), delay.p50Ms(), delay.p99Ms(), delay.maxMs()));
+            delays.printRows(writer);
+        });
+        if (result.checks().stream().anyMatch(check -> check.status() != CheckResult.Status.HOLDS)) {
+            return ExitStatus.NEGATIVE_RESULT;
+        }
+        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+        return ExitStatus.SUCCESS;
+    }
+
+    private Result runScenarios(Path root) throws IOException, InterruptedException {
+        int port = LoopbackPorts.findFreeRange(1);
+        TestHost host = usesGitHub
+                ? new GitHubServer(root.resolve("github"), port)
+                : new GiteaServer(root.resolve("gitea"), port);
+        try (Deployment deployment = new Deployment(
+                root, host, new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), List.of()))) {
+            deployment.connectHost(connectOptions.toArray(String[]::new));
+            List<PullRequestRun.Fault> faults = new ArrayList<>();
+            if (faultIntervalS > 0) {
+                deployment.getWebhooks().setMode(WebhookProxy.Mode.FAULTY);
+                faults.add(() -> deployment.killLeader(OUTAGE));
+                faults.add(() -> deployment.restartHost(OUTAGE));
+            }
+            List<CheckResult> checks = new PullRequestRun(deployment, seed)
+                    .runScenarios(scenarioCount, ratePerHour, faults, Duration.ofSeconds(faultIntervalS), budget);
+            return new Result(checks, new DelayReport(deployment).computeDelays());
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.mergeq.faults.pulls;
+
+import io.mergeq.faults.git.PlantedRepository;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The engineers' copy of a repository whose modules are independent targets. Thread-safe for distinct branches. */
+final class TestRepository {
+    static final int MODULE_COUNT = 40;
+
+    /** Fails for a file {@code NAME.defect}, and for the pair {@code NAME.left} and {@code NAME.right}. */
+    private static final String CHECK_SCRIPT = """
+            status=0
+            for file in m*/*.defect m*/*.left; do
+              [ -e "$file" ] || continue
+              case $file in *.left) [ -e "${file%.left}.right" ] || continue ;; esac
+              echo "error: $file"
+              dirname "$file" >>"${MERGEQ_FAILED_TARGETS_FILE:-/dev/null}"
+              status=1
+            done
+            exit $status
+            """;
+
+    /** Takes {@code $2} seconds, or with a file {@code NAME.endless} an hour. Its processes have the tag {@code $1}. */
+    private static final String BUILD_SCRIPT = """
+            seconds=$2
+            compgen -G 'm*/*.endless' && seconds=3600
+            (exec -a "$1" sleep "$seconds")
+            sh check.sh
+            """;
+
+    private final Path directory;
+    private final String initialCommit;
+
+    TestRepository(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        Programs.runGit(directory, "init", "--initial-branch=unused");
+        String targets = IntStream.range(0, MODULE_COUNT)
+                .mapToObj(index -> "- {name: m%d, paths: [m%d]}\n".formatted(index, index))
+                .collect(Collectors.joining("", "format: mergeq-targets/1\ntargets:\n", ""));
+        initialCommit = createCommit(
+                "main",
+                null,
+                Map.of("check.sh", CHECK_SCRIPT, "build.sh", BUILD_SCRIPT, ".mergeq/targets.yaml", targets));
+    }
+
+    String getInitialCommit() {
+        return initialCommit;
+    }
+
+    /** Creates a commit on {@code branch} that writes {@code files}. An empty content deletes a file. */
+    String createCommit(String branch, @Nullable String parentCommit, Map<String, String> files) {
+        Programs.runProgram(
+                directory,
+                PlantedRepository.formatCommit(branch, parentCommit, files),
+                "git",
+                "fast-import",
+                "--quiet",
+                "--force");
+        return runGit("rev-parse", "refs/heads/" + branch);
+    }
+
+    String runGit(String... arguments) {
+        return Programs.runGit(directory, arguments);
+    }
+
+    /** Checks out {@code commit} and runs its check script. Only one thread may call this. */
+    boolean passesCheck(String commit) {
+        runGit("checkout", "--quiet", "--detach", commit);
+        return Programs.runProgram(directory, "", "sh", "-c", "sh check.sh; echo $?")
+                .equals("0");
+    }
+}

@@ -1,0 +1,207 @@
+package io.mergeq.faults.pulls.github;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Bytes;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.mergeq.codehost.Json;
+import io.mergeq.config.Token;
+import io.mergeq.faults.pulls.Programs;
+import io.mergeq.faults.pulls.TestHost;
+import io.mergeq.faults.pulls.github.RateLimits.Limit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+
+/** Authenticates, limits, validates and answers the requests for the REST API, the GraphQL API and git. */
+final class GitHubRoutes {
+    private static final String REST_PREFIX = "/api/v3";
+    private static final long MAX_JWT_LIFETIME_S = 600;
+
+    private final RepositoryModel model;
+    private final ApiDescription description;
+    private final GraphQlEndpoint graphQl;
+    private final PublicKey appKey;
+    private final Consumer<String> violationSink;
+    private final RateLimits limits = new RateLimits();
+    private final String installationToken = Token.generate().value();
+    private final String administratorToken = Token.generate().value();
+
+    GitHubRoutes(
+            RepositoryModel model,
+            ApiDescription description,
+            GraphQlEndpoint graphQl,
+            PublicKey appKey,
+            Consumer<String> violationSink) {
+        this.model = model;
+        this.description = description;
+        this.graphQl = graphQl;
+        this.appKey = appKey;
+        this.violationSink = violationSink;
+    }
+
+    RateLimits getLimits() {
+        return limits;
+    }
+
+    String getAdministratorToken() {
+        return administratorToken;
+    }
+
+    void registerRoutes(RoutesConfig routes) {
+        for (HandlerType method : List.of(HandlerType.GET, HandlerType.POST, HandlerType.PATCH, HandlerType.DELETE)) {
+            routes.addHttpHandler(method, REST_PREFIX + "/*", this::serveRest);
+        }
+        routes.post("/api/graphql", this::serveGraphQl);
+        String gitPrefix = "/" + TestHost.REPOSITORY + ".git/";
+        routes.get(gitPrefix + "info/refs", this::advertiseRefs);
+        routes.post(
+                gitPrefix + "git-upload-pack",
+                context -> context.contentType("application/x-git-upload-pack-result")
+                        .result(runGitService(context, "upload-pack")));
+        routes.post(gitPrefix + "git-receive-pack", this::receivePush);
+        routes.exception(Exception.class, (failure, context) -> {
+            violationSink.accept(context.path() + ": " + failure);
+            context.status(500);
+        });
+    }
+
+    private void serveRest(Context context) throws IOException, GeneralSecurityException {
+        String path = context.req().getRequestURI().substring(REST_PREFIX.length());
+        ApiDescription.Operation operation = description
+                .findOperation(context.req().getMethod(), path)
+                .orElseThrow(() -> new IllegalArgumentException("undocumented operation"));
+        if (operation.id().startsWith("apps/")) {
+            requireAuthentication(context, isValidJwt(getCredential(context)));
+        } else if (operation.id().equals("repos/create-repo-ruleset")) {
+            requireAuthentication(context, getCredential(context).equals(administratorToken));
+        } else {
+            requireAuthentication(context, getCredential(context).equals(installationToken));
+            int writeCount = context.method().equals(HandlerType.GET) ? 0 : 1;
+            chargeCost(context, Limit.REST_REQUESTS_PER_HOUR, 1);
+            chargeCost(context, Limit.REST_POINTS_PER_MINUTE, 1 + 4 * writeCount);
+            chargeCost(context, Limit.WRITES_PER_MINUTE, writeCount);
+            chargeCost(context, Limit.CONTENT_WRITES_PER_HOUR, operation.id().startsWith("checks/") ? 0 : writeCount);
+        }
+        JsonNode body = Json.MAPPER.readTree(context.bodyAsBytes());
+        requireNoProblems(
+                description.validateRequest(operation, context.queryParamMap().keySet(), body));
+        JsonNode response;
+        synchronized (model) {
+            response = Json.MAPPER.valueToTree(
+                    new RestOperations(model, installationToken).executeOperation(operation, body));
+        }
+        requireNoProblems(description.validateResponse(operation, response));
+        context.status(description.getSuccessStatus(operation))
+                .contentType("application/json")
+                .result(Json.MAPPER.writeValueAsBytes(response));
+    }
+
+    private void serveGraphQl(Context context) throws IOException {
+        requireAuthentication(context, getCredential(context).equals(installationToken));
+        chargeCost(context, Limit.GRAPHQL_QUERIES_PER_MINUTE, 1);
+        JsonNode request = Json.MAPPER.readTree(context.bodyAsBytes());
+        GraphQlEndpoint.Response response;
+        synchronized (model) {
+            response = graphQl.executeQuery(
+                    request,
+                    new GraphQlObjects(model, "http://" + context.host() + "/" + TestHost.REPOSITORY).createRoot());
+        }
+        requireNoProblems(response.result().getErrors());
+        chargeCost(context, Limit.GRAPHQL_POINTS_PER_HOUR, response.points());
+        context.contentType("application/json")
+                .result(Json.MAPPER.writeValueAsBytes(response.result().toSpecification()));
+    }
+
+    /** Begins a fetch or a push, as gitprotocol-http(5) describes. */
+    private void advertiseRefs(Context context) throws IOException {
+        String service = "git-receive-pack".equals(context.queryParam("service")) ? "receive-pack" : "upload-pack";
+        if (service.equals("receive-pack")) {
+            requireGitAuthentication(context);
+        } else {
+            chargeCost(context, Limit.GIT_READS_PER_SECOND, 1);
+        }
+        String header = "# service=git-" + service + "\n";
+        byte[] prefix = "%04x%s0000".formatted(header.length() + 4, header).getBytes(UTF_8);
+        context.contentType("application/x-git-" + service + "-advertisement")
+                .result(Bytes.concat(prefix, runGitService(context, service, "--advertise-refs")));
+    }
+
+    private void receivePush(Context context) throws IOException {
+        requireGitAuthentication(context);
+        chargeCost(context, Limit.PUSHES_PER_MINUTE, 1);
+        String oldTip = RepositoryModel.readBranchTip(model.gitDirectory, "main");
+        context.contentType("application/x-git-receive-pack-result").result(runGitService(context, "receive-pack"));
+        synchronized (model) {
+            model.detectMerges(oldTip);
+        }
+    }
+
+    private byte[] runGitService(Context context, String... arguments) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder("git");
+        builder.command().addAll(List.of(arguments));
+        builder.command().addAll(List.of("--stateless-rpc", model.gitDirectory.toString()));
+        builder.environment().put("GIT_PROTOCOL", Objects.toString(context.header("Git-Protocol"), ""));
+        InputStream body = "gzip".equals(context.header("Content-Encoding"))
+                ? new GZIPInputStream(context.bodyInputStream())
+                : context.bodyInputStream();
+        return Programs.runProcess(builder, body.readAllBytes());
+    }
+
+    private boolean isValidJwt(String token) throws IOException, GeneralSecurityException {
+        String[] parts = token.split("\\.", 3);
+        Signature signature = Signature.getInstance("SHA256withRSA");
+        signature.initVerify(appKey);
+        signature.update((parts[0] + "." + parts[1]).getBytes(UTF_8));
+        JsonNode claims = Json.MAPPER.readTree(Base64.getUrlDecoder().decode(parts[1]));
+        long nowS = Instant.now().getEpochSecond();
+        long remainingS = claims.path("exp").asLong() - nowS;
+        return signature.verify(Base64.getUrlDecoder().decode(parts[2]))
+                && claims.path("iss").asInt() == RepositoryModel.APP_ID
+                && claims.path("iat").asLong() <= nowS
+                && remainingS > 0
+                && remainingS <= MAX_JWT_LIFETIME_S;
+    }
+
+    private void requireGitAuthentication(Context context) {
+        String expected = Base64.getEncoder().encodeToString(("x-access-token:" + installationToken).getBytes(UTF_8));
+        requireAuthentication(context, getCredential(context).equals(expected));
+    }
+
+    private void chargeCost(Context context, Limit limit, int cost) {
+        long retryAfterS = limits.chargeCost(limit, cost);
+        if (retryAfterS > 0) {
+            context.header("Retry-After", Long.toString(retryAfterS));
+            throw new HttpResponseException(429, "exceeded the rate limit " + limit);
+        }
+    }
+
+    private static String getCredential(Context context) {
+        return Objects.toString(context.header("Authorization"), "").replaceFirst("^(Bearer|Basic) ", "");
+    }
+
+    private static void requireAuthentication(Context context, boolean authenticated) {
+        if (!authenticated) {
+            context.header("WWW-Authenticate", "Basic realm=\"test\"");
+            throw new HttpResponseException(401, "Bad credentials");
+        }
+    }
+
+    private static void requireNoProblems(List<?> problems) {
+        if (!problems.isEmpty()) {
+            throw new IllegalArgumentException(problems.toString());
+        }
+    }
+}

@@ -1,0 +1,283 @@
+package io.mergeq.faults.pulls.github;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.Javalin;
+import io.javalin.http.HttpResponseException;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.WebhookHint;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.HostPort;
+import io.mergeq.config.Token;
+import io.mergeq.faults.pulls.TestHost;
+import io.mergeq.verification.cluster.CheckResult;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+
+/** The GitHub test server and its users. They act on its state directly, so only mergeq's traffic counts against the limits. */
+public final class GitHubServer implements TestHost {
+    /** Names the {@code node_modules} directory with {@code @octokit/openapi} and {@code @octokit/graphql-schema}. */
+    public static final String PACKAGES_VARIABLE = "OCTOKIT_NODE_MODULES";
+
+    private static final long PUSH_DETECTION_INTERVAL_MS = 500;
+
+    private final Path directory;
+    private final ApiDescription description;
+    private final RepositoryModel model;
+    private final GitHubRoutes routes;
+    private final Javalin server;
+    private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+    private final HttpClient webhookClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final ScheduledExecutorService pushDetector = Executors.newSingleThreadScheduledExecutor();
+    private volatile boolean available = true;
+
+    public GitHubServer(Path directory, int port) throws IOException {
+        Path packages = Path.of(
+                Objects.requireNonNull(System.getenv(PACKAGES_VARIABLE), PACKAGES_VARIABLE + " is not set"),
+                "@octokit");
+        this.directory = Files.createDirectories(directory);
+        this.description = new ApiDescription(packages.resolve("openapi/generated/api.github.com.json"));
+        this.model = new RepositoryModel(directory, this::sendWebhook);
+        this.routes = new GitHubRoutes(
+                model,
+                description,
+                new GraphQlEndpoint(packages.resolve("graphql-schema/schema.graphql")),
+                writeAppKey(directory.resolve("app.pem")),
+                violations::add);
+        Files.writeString(directory.resolve("admin-token"), routes.getAdministratorToken());
+        this.server = Javalin.create(settings -> {
+                    settings.routes.before(context -> {
+                        if (!available) {
+                            throw new HttpResponseException(503, "unavailable");
+                        }
+                    });
+                    routes.registerRoutes(settings.routes);
+                })
+                .start(HostPort.LOOPBACK_HOST, port);
+        Future<?> unused = pushDetector.scheduleWithFixedDelay(
+                () -> updateModel(model::detectPushes), 0, PUSH_DETECTION_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public String getCloneUrl() {
+        return "http://" + HostPort.LOOPBACK_HOST + ":" + server.port() + "/" + REPOSITORY + ".git";
+    }
+
+    @Override
+    public String getPushUrl(String user) {
+        return (user.equals(CONTRIBUTOR) ? model.forkDirectory : model.gitDirectory).toString();
+    }
+
+    @Override
+    public List<String> getConnectArguments() {
+        return List.of(
+                "github",
+                "--app-id=" + RepositoryModel.APP_ID,
+                "--app-private-key=" + directory.resolve("app.pem"),
+                "--admin-token-file=" + directory.resolve("admin-token"));
+    }
+
+    @Override
+    public void protectMainline() {
+        updateModel(() -> model.rulesets.add(Json.MAPPER.valueToTree(Map.of(
+                "conditions", Map.of("ref_name", Map.of("include", List.of("refs/heads/main"))),
+                "bypass_actors", List.of(Map.of("actor_id", RepositoryModel.APP_ID)),
+                "rules",
+                        List.of(
+                                Map.of(
+                                        "type",
+                                        "pull_request",
+                                        "parameters",
+                                        Map.of("required_approving_review_count", 1)),
+                                Map.of(
+                                        "type",
+                                        "required_status_checks",
+                                        "parameters",
+                                        Map.of(
+                                                "required_status_checks",
+                                                List.of(Map.of(
+                                                        "context",
+                                                        REQUIRED_CHECK,
+                                                        "integration_id",
+                                                        RepositoryModel.CI_APP_ID)))))))));
+    }
+
+    @Override
+    public long openPullRequest(String user, String branch, String baseBranch, String title) {
+        synchronized (model) {
+            model.pulls.add(new RepositoryModel.Pull(
+                    model.pulls.size() + 1, title, branch, user.equals(CONTRIBUTOR), baseBranch));
+            model.detectPushes();
+            return model.pulls.size();
+        }
+    }
+
+    @Override
+    public void submitReview(long number, String user, String commit, boolean approves) {
+        editPull(
+                number,
+                "review-submitted",
+                pull -> pull.reviewsByUser.put(
+                        user,
+                        Map.of(
+                                "state",
+                                approves ? "APPROVED" : "CHANGES_REQUESTED",
+                                "author",
+                                createUser(user),
+                                "commit",
+                                Map.of("oid", commit))));
+    }
+
+    @Override
+    public void dismissReviews(long number) {
+        editPull(number, "review-dismissed", pull -> pull.reviewsByUser.clear());
+    }
+
+    @Override
+    public void setRequiredCheck(String commit, boolean passed) {
+        setCheck(commit, REQUIRED_CHECK, passed);
+    }
+
+    public void setCheck(String commit, String name, boolean passed) {
+        updateModel(() -> model.createCheckRun(
+                RepositoryModel.CI_APP_ID,
+                Json.MAPPER.valueToTree(
+                        Map.of("name", name, "head_sha", commit, "conclusion", passed ? "success" : "failure"))));
+    }
+
+    @Override
+    public void setLabel(long number, String user, boolean present) {
+        editPull(number, present ? "labeled" : "unlabeled", pull -> {
+            if (present && !pull.labelled) {
+                pull.labelEvents.add(Map.of(
+                        "__typename",
+                        "LabeledEvent",
+                        "id",
+                        "LE_" + number + "_" + pull.labelEvents.size(),
+                        "label",
+                        Map.of("name", CodeHostConfig.DEFAULT_LABEL),
+                        "actor",
+                        createUser(user)));
+            }
+            pull.labelled = present;
+        });
+    }
+
+    @Override
+    public void closePullRequest(long number) {
+        editPull(number, "closed", pull -> pull.open = false);
+    }
+
+    @Override
+    public View readPullRequest(long number) {
+        synchronized (model) {
+            RepositoryModel.Pull pull = model.getPull(number);
+            RepositoryModel.CheckRun status =
+                    model.getCheckRuns(pull.headCommit).get(CodeHost.STATUS_NAME);
+            return new View(
+                    pull.open,
+                    pull.mergeCommit,
+                    pull.labelled,
+                    status == null ? "" : status.fields().at("/output/title").asText(),
+                    List.copyOf(pull.comments));
+        }
+    }
+
+    @Override
+    public void restartServer(Duration outage) throws InterruptedException {
+        available = false;
+        Thread.sleep(outage.toMillis());
+        available = true;
+    }
+
+    @Override
+    public List<CheckResult> checkTraffic() {
+        CheckResult schemaCheck = CheckResult.ofViolations(
+                "schema",
+                "code host",
+                "all traffic matches GitHub's OpenAPI description and GraphQL schema",
+                List.copyOf(violations));
+        return Stream.concat(Stream.of(schemaCheck), routes.getLimits().checkLimits().stream())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        pushDetector.shutdownNow();
+        server.stop();
+    }
+
+    private void editPull(long number, String event, Consumer<RepositoryModel.Pull> edit) {
+        updateModel(() -> {
+            // A user's action never takes effect before that user's earlier push.
+            model.detectPushes();
+            model.editPull(number, event, edit);
+        });
+    }
+
+    private void updateModel(Runnable update) {
+        synchronized (model) {
+            update.run();
+        }
+    }
+
+    private void sendWebhook(String name, Map<String, Object> fields) {
+        JsonNode payload = Json.MAPPER.valueToTree(fields);
+        description
+                .validateWebhook(name, payload)
+                .forEach(problem -> violations.add("webhook " + name + ": " + problem));
+        JsonNode settings = model.webhookSettings;
+        if (settings.has("url")) {
+            byte[] body = payload.toString().getBytes(UTF_8);
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(settings.path("url").asText()))
+                    .header(
+                            WebhookHint.SIGNATURE_HEADER,
+                            WebhookHint.computeSignature(
+                                    new Token(settings.path("secret").asText()), body))
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                    .build();
+            Future<?> unused = webhookClient.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        }
+    }
+
+    private static Map<String, String> createUser(String login) {
+        return Map.of("__typename", "User", "login", login);
+    }
+
+    /** Writes a new private key in PKCS #1 format, as GitHub issues it, and returns its public key. */
+    private static PublicKey writeAppKey(Path file) throws IOException {
+        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+            KeyPair pair = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+            writer.writeObject(pair.getPrivate());
+            return pair.getPublic();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform provides RSA", e);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.mergeq.faults.pulls.github;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.codehost.Json;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.faults.pulls.Programs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the repository on the test server. Callers synchronize on it. */
+final class RepositoryModel {
+    static final int APP_ID = 4242;
+    static final int CI_APP_ID = 15;
+
+    /** A pull request. Reviews and label events have the fields of their GraphQL types. */
+    static final class Pull {
+        final int number;
+        final String title;
+        final String headBranch;
+        final boolean fromFork;
+        final Map<String, Map<String, Object>> reviewsByUser = new LinkedHashMap<>();
+        final List<Map<String, Object>> labelEvents = new ArrayList<>();
+        final List<String> comments = new ArrayList<>();
+        String baseBranch;
+        String headCommit = "";
+        boolean open = true;
+        boolean labelled;
+
+        @Nullable
+        String mergeCommit;
+
+        Instant updatedAt = Instant.EPOCH;
+
+        Pull(int number, String title, String headBranch, boolean fromFork, String baseBranch) {
+            this.number = number;
+            this.title = title;
+            this.headBranch = headBranch;
+            this.fromFork = fromFork;
+            this.baseBranch = baseBranch;
+        }
+
+        List<Map<String, Object>> listLabels() {
+            return labelled ? List.of(Map.of("name", CodeHostConfig.DEFAULT_LABEL)) : List.of();
+        }
+    }
+
+    /** A check run. {@code fields} are those of the requests that created and updated it. */
+    record CheckRun(int id, int appId, ObjectNode fields) {}
+
+    final Path gitDirectory;
+    final Path forkDirectory;
+    final List<Pull> pulls = new ArrayList<>();
+    final List<JsonNode> labels = new ArrayList<>();
+    final List<JsonNode> rulesets = new ArrayList<>();
+    JsonNode webhookSettings = Json.MAPPER.createObjectNode();
+
+    private final List<CheckRun> checkRuns = new ArrayList<>();
+    private final Map<String, Map<String, CheckRun>> checkRunsByCommitAndName = new HashMap<>();
+    private final BiConsumer<String, Map<String, Object>> webhookSender;
+
+    /** {@code webhookSender} takes the name of a webhook's schema and its payload. */
+    RepositoryModel(Path directory, BiConsumer<String, Map<String, Object>> webhookSender) {
+        this.gitDirectory = directory.resolve("monorepo.git");
+        this.forkDirectory = directory.resolve("fork.git");
+        this.webhookSender = webhookSender;
+        for (Path repository : List.of(gitDirectory, forkDirectory)) {
+            Programs.runGit(directory, "init", "--bare", "--initial-branch=main", repository.toString());
+            // Keeps refs in the files that readBranchTip reads.
+            Programs.runGit(repository, "config", "gc.auto", "0");
+        }
+    }
+
+    Pull getPull(long number) {
+        return pulls.get((int) number - 1);
+    }
+
+    /** Applies {@code edit}, and sends the webhook {@code pull-request-EVENT}. */
+    void editPull(long number, String event, Consumer<Pull> edit) {
+        Pull pull = getPull(number);
+        edit.accept(pull);
+        pull.updatedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        webhookSender.accept(
+                "pull-request-" + event, Map.of("pull_request", Map.of("number", number, "labels", pull.listLabels())));
+    }
+
+    /** Returns the latest check run of each name. */
+    Map<String, CheckRun> getCheckRuns(String commit) {
+        return checkRunsByCommitAndName.computeIfAbsent(commit, unused -> new LinkedHashMap<>());
+    }
+
+    int createCheckRun(int appId, JsonNode fields) {
+        CheckRun run = new CheckRun(checkRuns.size() + 1, appId, Json.MAPPER.createObjectNode());
+        checkRuns.add(run);
+        getCheckRuns(fields.path("head_sha").asText()).put(fields.path("name").asText(), run);
+        return updateCheckRun(run.id(), fields);
+    }
+
+    int updateCheckRun(int id, JsonNode fields) {
+        ObjectNode stored = checkRuns.get(id - 1).fields().setAll((ObjectNode) fields);
+        webhookSender.accept(
+                stored.has("conclusion") ? "check-run-completed" : "check-run-created",
+                Map.of("check_run", stored.deepCopy().retain("name", "head_sha")));
+        return id;
+    }
+
+    /** Returns the rules for {@code branch}, each with the id of its ruleset. */
+    List<JsonNode> listBranchRules(String branch) {
+        List<JsonNode> rules = new ArrayList<>();
+        for (int index = 0; index < rulesets.size(); index++) {
+            if (Json.listTexts(rulesets.get(index).at("/conditions/ref_name/include"))
+                    .contains("refs/heads/" + branch)) {
+                for (JsonNode rule : rulesets.get(index).path("rules")) {
+                    rules.add(((ObjectNode) rule).deepCopy().put("ruleset_id", index));
+                }
+            }
+        }
+        return rules;
+    }
+
+    /** Moves the head of each open pull request whose branch has moved. */
+    void detectPushes() {
+        for (Pull pull : pulls) {
+            Path source = pull.fromFork ? forkDirectory : gitDirectory;
+            String tip = pull.open ? readBranchTip(source, pull.headBranch) : pull.headCommit;
+            if (!tip.equals(pull.headCommit)) {
+                Programs.runGit(
+                        source,
+                        "push",
+                        "--force",
+                        gitDirectory.toString(),
+                        tip + ":refs/pull/" + pull.number + "/head");
+                editPull(pull.number, "synchronize", unused -> pull.headCommit = tip);
+            }
+        }
+    }
+
+    /** Marks the open pull requests against {@code main} as merged whose heads it has merged since {@code oldTip}. */
+    void detectMerges(String oldTip) {
+        for (String line : Programs.runGit(gitDirectory, "rev-list", "--merges", "--parents", oldTip + "..main")
+                .lines()
+                .toList()) {
+            for (Pull pull : pulls) {
+                if (pull.open && pull.baseBranch.equals("main") && line.endsWith(pull.headCommit)) {
+                    pull.mergeCommit = line.substring(0, line.indexOf(' '));
+                    editPull(pull.number, "closed", unused -> pull.open = false);
+                }
+            }
+        }
+    }
+
+    static String readBranchTip(Path repository, String branch) {
+        try {
+            return Files.readString(repository.resolve("refs/heads/" + branch)).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.mergeq.faults.pulls.github;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Answers the REST operations that mergeq calls. The caller synchronizes on {@code model}. */
+record RestOperations(RepositoryModel model, String installationToken) {
+    private static final Map<String, Object> INSTALLATION = Map.of(
+            "id",
+            1,
+            "permissions",
+            Map.of(
+                    "contents",
+                    "write",
+                    "pull_requests",
+                    "write",
+                    "checks",
+                    "write",
+                    "workflows",
+                    "write",
+                    "statuses",
+                    "read",
+                    "administration",
+                    "read"),
+            "events",
+            List.of("pull_request", "pull_request_review", "check_run", "status"));
+
+    /** Returns the response's body. A list is returned whole. */
+    Object executeOperation(ApiDescription.Operation operation, JsonNode body) {
+        UnaryOperator<String> parameter =
+                name -> Objects.requireNonNull(operation.pathParameters().get(name));
+        Supplier<RepositoryModel.Pull> issue = () -> model.getPull(Long.parseLong(parameter.apply("issue_number")));
+        return switch (operation.id()) {
+            case "apps/get-repo-installation" -> INSTALLATION;
+            case "apps/create-installation-access-token" -> Map.of("token", installationToken);
+            case "apps/get-webhook-config-for-app" -> model.webhookSettings;
+            case "apps/update-webhook-config-for-app" -> {
+                model.webhookSettings = body;
+                yield body;
+            }
+            case "repos/get" -> Map.of("default_branch", "main");
+            case "repos/get-branch-rules" -> model.listBranchRules(parameter.apply("branch"));
+            case "repos/create-repo-ruleset" -> addElement(model.rulesets, body);
+            case "repos/get-repo-ruleset" -> {
+                JsonNode actors = model.rulesets
+                        .get(Integer.parseInt(parameter.apply("ruleset_id")))
+                        .path("bypass_actors");
+                yield Map.of(
+                        "current_user_can_bypass",
+                        actors.findValuesAsText("actor_id").contains(Integer.toString(RepositoryModel.APP_ID))
+                                ? "always"
+                                : "never");
+            }
+            case "issues/list-labels-for-repo" -> model.labels;
+            case "issues/create-label" -> addElement(model.labels, body);
+            case "issues/list-comments" -> Lists.transform(issue.get().comments, text -> Map.of("body", text));
+            case "issues/create-comment" ->
+                Map.of(
+                        "body",
+                        addElement(issue.get().comments, body.path("body").asText()));
+            case "issues/remove-label" -> {
+                model.editPull(issue.get().number, "unlabeled", pull -> pull.labelled = false);
+                yield List.of();
+            }
+            case "pulls/update" -> {
+                model.editPull(Long.parseLong(parameter.apply("pull_number")), "edited", pull -> {
+                    pull.baseBranch = body.path("base").asText(pull.baseBranch);
+                    pull.open &= !body.path("state").asText().equals("closed");
+                });
+                yield Map.of();
+            }
+            case "checks/create" -> Map.of("id", model.createCheckRun(RepositoryModel.APP_ID, body));
+            case "checks/update" ->
+                Map.of("id", model.updateCheckRun(Integer.parseInt(parameter.apply("check_run_id")), body));
+            default -> throw new UnsupportedOperationException("the test server lacks the operation " + operation.id());
+        };
+    }
+
+    private static <T> T addElement(List<T> list, T element) {
+        list.add(element);
+        return element;
+    }
+}
