@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
 import java.util.List;
 
 /** P6: a build starts once, on the session that was charged for it, duplicates no running build, and leaks no slot. */
@@ -17,16 +18,17 @@ record DispatchInvariant(Observations observed) implements Invariant {
                 observed.fundedBuilds.get(id).session().equals(execution.session),
                 "P6: %s was funded elsewhere",
                 execution);
-        for (Execution other : observed.runningExecutions) {
-            verify(
-                    other.request.kind() != execution.request.kind()
-                            || !other.getTree().equals(execution.getTree())
-                            || observed.cancelTimesMs.containsKey(id)
-                            || observed.cancelTimesMs.containsKey(other.request.id()),
-                    "P6: %s duplicates %s",
-                    execution,
-                    other);
-        }
+        List<Execution> others = observed.runningExecutions.stream()
+                .filter(other -> other.request.kind() == execution.request.kind()
+                        && other.getTree().equals(execution.getTree())
+                        && !observed.cancelTimesMs.containsKey(other.request.id()))
+                .toList();
+        int maxCount = execution.request.kind() == BuildKind.HEDGE ? BuildKind.MAX_HEDGES : 1;
+        verify(
+                others.size() < maxCount || observed.cancelTimesMs.containsKey(id),
+                "P6: %s duplicates %s",
+                execution,
+                others);
     }
 
     @Override

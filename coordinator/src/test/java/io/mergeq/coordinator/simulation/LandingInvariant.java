@@ -8,15 +8,31 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Verdict;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** P2: a change lands only if a worker really passed it with exactly the conflicting changes that precede it on the mainline. */
-record LandingInvariant(Observations observed) implements Invariant {
+final class LandingInvariant implements Invariant {
+    private final Observations observed;
+
+    /** The accepted changes in queue order, including the final ones. */
+    private final List<ChangeId> order = new ArrayList<>();
+
+    LandingInvariant(Observations observed) {
+        this.observed = observed;
+    }
+
     @Override
     public void checkCommittedEvent(QueueEvent event) {
-        if (event instanceof QueueEvent.ChangeResolved resolved
+        if (event instanceof QueueEvent.ChangeAccepted accepted) {
+            order.add(accepted.spec().id());
+        } else if (event instanceof QueueEvent.ChangeMoved moved) {
+            order.remove(moved.change());
+            order.add(moved.before() == null ? order.size() : order.indexOf(moved.before()), moved.change());
+        } else if (event instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().verdict() instanceof Verdict.Landed landed) {
             checkLanding(resolved.outcome().spec(), landed);
         }
@@ -36,10 +52,13 @@ record LandingInvariant(Observations observed) implements Invariant {
         Set<ChangeId> testedChanges = new HashSet<>(execution.getTree());
         testedChanges.addAll(observed.mainline.subList(
                 0, (int) observed.fundedBuilds.get(landed.build()).mainlineLength()));
+        Set<ChangeId> earlierChanges = new HashSet<>(order.subList(0, order.indexOf(change.id())));
+        earlierChanges.addAll(observed.mainline);
         observed.acceptedChanges.values().stream()
-                .takeWhile(earlier -> !earlier.id().equals(change.id()))
-                .filter(earlier -> testedChanges.contains(earlier.id())
-                        || !Collections.disjoint(earlier.targets(), change.targets()))
+                .filter(other -> !other.id().equals(change.id()))
+                .filter(other -> testedChanges.contains(other.id())
+                        || (earlierChanges.contains(other.id())
+                                && !Collections.disjoint(other.targets(), change.targets())))
                 .map(ChangeSpec::id)
                 .forEach(id -> verify(
                         observed.verdicts.containsKey(id)

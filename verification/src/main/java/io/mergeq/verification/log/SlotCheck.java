@@ -44,7 +44,7 @@ final class SlotCheck implements PromiseCheck {
                 others.size() < (build.kind == BuildKind.HEDGE ? BuildKind.MAX_HEDGES : 1),
                 "build %s duplicates %s",
                 build,
-                others);
+                others.isEmpty() ? "" : others.get(0));
     }
 
     @Override

@@ -37,7 +37,17 @@ class HistoryCheckerTest {
             P2 | differ from | accept a; accept b *; speculative 1 b
             P2 | differ from | accept a u; accept b; speculative 1 b +a
             P2 | both outcomes | accept a; accept b; speculative 1 b +a -a
-            P2 | pending ancestors | accept a; accept b; probe 1 b +a
+            P2 | pending ancestors | accept a; stack b a; probe 1 b
+            P2 | differ from | accept a u; accept b; probe 1 b +a
+            P2 | differ from | accept a; accept b; move b a; speculative 1 a
+            P2 | ahead of its stack parent | accept a; stack b a; move b a
+            P2 | do not hold | accept a; accept b; speculative 1 a; move b a; passed 1; land a 1
+            P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; move a; land b 1
+            P1 | another change in the queue | accept a; accept b; cancel_change a; move b a
+            P5 | not cancelled | accept a; accept b; speculative 1 b +a; move b a; speculative 2 b
+            P5 | not cancelled | accept a; accept b; probe 1 b +a; cancel_change a; speculative 2 b
+            P6 | duplicates 1 | budget 9; accept a; hedge 1 a; hedge 2 a; hedge 3 a; hedge 4 a; hedge 5 a
+            P6 | duplicates 1 | accept a; accept b; speculative 1 a; move b a; speculative 2 a -b
             P2 | mainline_index | accept a; speculative 1 a; passed 1; land a 1 0; accept b; speculative 2 b; passed 2; land b 2 0
             P3 | budget of 2 | accept a; speculative 1 a; hedge 2 a; probe 3 a
             P3 | budget of 1 | budget 1; accept a; speculative 1 a; cancel 1; speculative 2 a
@@ -93,6 +103,8 @@ class HistoryCheckerTest {
                 "accept a; speculative 1 a; hedge 2 a; budget 1; passed 2; land a 2; cancel 1; cancelled 1",
                 "accept a u; accept b t u; speculative 1 b +a; failed 1 t; fail b; cancel_change a",
                 "accept a; accept b; speculative 1 a; probe 2 b; passed 1; land a 1; at 9; passed 2; cancel_change b",
+                "accept a; accept b; speculative 1 b -a; passed 1; move b a; land b 1; cancel_change a",
+                "accept a; accept b; probe 1 b +a; probe 2 b; passed 1; passed 2; cancel_change b; cancel_change a",
                 "accept a; cancel_change a; stack b a; fail b"
             })
     void acceptsValidLog(String script) {

@@ -39,6 +39,7 @@ final class LogScript {
                 new LogEvent.ChangeFailed(
                         id, arguments.isEmpty() ? "build_failed" : arguments.get(0), null, null, null, null, null);
             case "cancel_change" -> new LogEvent.ChangeCancelled(id, null);
+            case "move" -> new LogEvent.ChangeMoved(id, arguments.isEmpty() ? null : arguments.get(0));
             case "budget" -> new LogEvent.BudgetChanged(Integer.parseInt(id), null);
             case "cancel" -> new LogEvent.BuildCancelRequested(id, null, null);
             case "speculative", "hedge", "probe" ->
