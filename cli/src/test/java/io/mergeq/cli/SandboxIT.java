@@ -25,12 +25,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SandboxIT {
     private static final String NOBODY_ID = "65534";
 
-    /** Prints each access that works. {@code $1} is the test's directory, and the file {@code pids} lists the nodes. */
+    /**
+     * Prints each access that works. {@code $1} is the test's directory, and the file {@code pids} lists the nodes. An empty
+     * file is one that the script has created in its private {@code /tmp}.
+     */
     private static final String ACCESS_SCRIPT = """
             for name in client.yaml coordinator-1/coordinator.yaml coordinator-1/data/mirror/config worker/worker.yaml \\
                 worker-1/worker.yaml worker-1/data/mirror.git/config worker-1/data/builds/1/file ../home/.ssh/key; do
               file=$(realpath -m "$1/cluster/$name")
-              cat "$file" >/dev/null && echo "read $name"
+              grep -q . "$file" && echo "read $name"
               (: >>"$file") && test -s "$file" && echo "write $name"
             done 2>/dev/null
             for pid in $(cat pids); do kill -0 "$pid" 2>/dev/null && echo signal; done

@@ -70,8 +70,8 @@ class WorkerCredentialsIT {
                     .assertSuccess();
 
             ProcessCluster.waitUntil(
-                    "the refusal of a new stream",
-                    () -> Files.readString(root.resolve(other + "/node.log")).contains("invalid token"));
+                    "the end of the open stream",
+                    () -> Files.readString(root.resolve(other + "/node.log")).contains("has been revoked"));
             cluster.runCommand("cancel", "change").assertSuccess();
             ProcessCluster.waitUntil(
                     "the owner's report",
