@@ -2,6 +2,7 @@ package io.mergeq.coordinator;
 
 import com.google.common.base.Utf8;
 import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.git.GitChange;
 import java.util.Optional;
 
@@ -16,8 +17,8 @@ public final class BuildRequestLimit {
         BuildRequest reduced = request.mapPayloads(GitChange::removeAnalysis);
         long byteCount = 0;
         for (int index = 0; index < reduced.changes().size() - 1; index++) {
-            byteCount +=
-                    Utf8.encodedLength(reduced.changes().get(index).payload().data());
+            Payload payload = reduced.changes().get(index).payload();
+            byteCount += Utf8.encodedLength(payload.data()) + payload.getBinaryLength();
             if (byteCount > MAX_DEPENDENCY_PAYLOAD_BYTES) {
                 return Optional.empty();
             }

@@ -10,6 +10,7 @@ import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
+import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
@@ -20,6 +21,7 @@ import io.mergeq.coordinator.rpc.WorkerEndpoint;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.loop.ThreadEventLoop;
@@ -113,13 +115,16 @@ public final class CoordinatorNode implements AutoCloseable {
         RepositoryConfig repository = config.repository().get();
         Mirror mirror = Mirror.open(config.dataDirectory().resolve("mirror"), repository.url());
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
-        BranchService branches = BranchService.start(config, service, mirror, targets);
+        LandingOptions options = LandingOptions.fromConfig(repository.landing());
+        BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
         Lander lander = new Lander(
                 LandingQueue.of(service, store::findSubmission),
                 mirror,
                 new MainlineInspector(mirror, targets),
-                InstantSource.system());
+                InstantSource.system(),
+                options,
+                LandingCheck.NONE);
         addCloseAction(LanderThread.start(service, lander)::close);
         return Optional.of(branches);
     }

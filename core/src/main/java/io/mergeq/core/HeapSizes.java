@@ -56,6 +56,7 @@ public final class HeapSizes {
 
     private static long estimateBytes(Payload payload) {
         return estimateBytes(payload.data())
+                + payload.getBinaryLength()
                 + (long) RECORD_BYTES * payload.references().size();
     }
 

@@ -66,6 +66,23 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
     }
 
     @Override
+    public void visit(MainlineCommand.WidenTargets widen) throws CommandRejectedException {
+        requireIdleMainline(widen.mainlineCommit());
+        Set<ChangeId> stackIds = new HashSet<>();
+        List<PendingChange> generation = List.of(state.requireUndecidedChange(widen.change()));
+        // A stack child has every target of its parent.
+        while (!generation.isEmpty()) {
+            generation.forEach(holds::widenTargets);
+            generation.forEach(change -> stackIds.add(change.getId()));
+            generation = state.getPendingAndHeldChanges().stream()
+                    .filter(change ->
+                            stackIds.contains(change.getSpec().parent()) && !stackIds.contains(change.getId()))
+                    .toList();
+        }
+        holds.releaseDueChanges();
+    }
+
+    @Override
     public void visit(MainlineCommand.SetRemoteError error) throws CommandRejectedException {
         mainline.remoteError = error.message();
     }

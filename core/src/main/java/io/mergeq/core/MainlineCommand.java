@@ -68,6 +68,19 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
+    /** Builds a change again on all targets, because on {@code mainlineCommit} it affects some that it does not list. */
+    record WidenTargets(ChangeId change, String mainlineCommit) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V2;
+        }
+    }
+
     /** Records why the remote cannot be used, or with null that it can. */
     record SetRemoteError(@Nullable String message) implements MainlineCommand {
         @Override

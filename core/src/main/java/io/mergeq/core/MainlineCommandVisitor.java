@@ -12,6 +12,8 @@ public interface MainlineCommandVisitor<X extends Exception> {
 
     void visit(MainlineCommand.RejectChange command) throws X;
 
+    void visit(MainlineCommand.WidenTargets command) throws X;
+
     void visit(MainlineCommand.SetRemoteError command) throws X;
 
     void visit(MainlineCommand.RecheckMainline command) throws X;

@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,26 +14,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tip the last of {@code commits}, or the mainline commit if there is none
  * @param commits one squashed commit for each change before {@code failure}, each the parent of the next
+ * @param emptyChanges the changes whose commits modify no file
  * @param failure the first change that did not apply
  */
 public record ApplyResult(
-        String tip, List<String> commits, @Nullable Failure failure) {
-    /**
-     * Why a change did not apply.
-     *
-     * @param reason {@link FailureReason#MERGE_CONFLICT} or {@link FailureReason#EMPTY_DIFF}
-     */
-    public record Failure(ChangeId change, FailureReason reason, String message) {
+        String tip,
+        List<String> commits,
+        Set<ChangeId> emptyChanges,
+        @Nullable Failure failure) {
+    /** A merge conflict of {@code change}. */
+    public record Failure(ChangeId change, String message) {
         public BuildReport toBuildReport() {
             return new BuildReport(
                     BuildResult.FAILED,
                     List.of(),
                     "change " + change + ": " + message,
-                    new MergeFailure(change, reason));
+                    new MergeFailure(change, FailureReason.MERGE_CONFLICT));
         }
     }
 
+    public static final String EMPTY_DIFF_MESSAGE = "empty diff: applying the change modifies no file";
+
     public ApplyResult {
+        emptyChanges = Set.copyOf(emptyChanges);
         commits = List.copyOf(commits);
     }
 }

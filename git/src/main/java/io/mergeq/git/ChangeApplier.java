@@ -2,32 +2,47 @@ package io.mergeq.git;
 
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.FailureReason;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies changes to a mainline commit without a working tree. Builds and landings both get their commits here. */
 public final class ChangeApplier {
+    /**
+     * The time for commits that are not checked out or pushed, in the year 2096. Git searches for merge bases newest first,
+     * so an old time makes it read the whole history.
+     */
+    public static final long TRIAL_TIME_S = 4_000_000_000L;
+
     private static final int MAX_REPORTED_PATHS = 10;
 
-    /** In the year 2096. Git searches for merge bases newest first, so an old time makes it read the whole history. */
-    private static final long MERGE_COMMIT_TIME_S = 4_000_000_000L;
-
     private final Mirror mirror;
-    private final Git git;
+    private final CommitOptions options;
     private final CommitWriter writer;
+    private final TreeMerger merger;
+    private final RevertDetector reverts;
+
+    /** A tree with the content of {@code restoredBases}, which the mainline had reverted. */
+    private record Restoration(TreeMerger.Merge merge, List<String> restoredBases) {}
 
     public ChangeApplier(Mirror mirror) {
+        this(mirror, CommitOptions.DEFAULT);
+    }
+
+    public ChangeApplier(Mirror mirror, CommitOptions options) {
         this.mirror = mirror;
-        this.git = mirror.getGit();
-        this.writer = new CommitWriter(mirror);
+        this.options = options;
+        this.writer = new CommitWriter(mirror, options);
+        this.merger = new TreeMerger(mirror);
+        this.reverts = new RevertDetector(mirror);
     }
 
     /**
      * Fetches what is missing, and merges each change's own diff onto {@code mainlineCommit} as one commit, in order.
-     * It stops at the first change that conflicts or changes nothing. Equal arguments give equal commit ids.
+     * It stops at the first change that conflicts. Equal arguments give equal ids, unless the commits are signed.
      *
      * @param commitTimeS the committer time, in seconds since the epoch
      */
@@ -51,51 +66,60 @@ public final class ChangeApplier {
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
         String tip = mainlineCommit;
-        String tree = git.runCommand("rev-parse", "--verify", tip + "^{tree}").getFirstLine();
+        String tree = mirror.readTreeId(tip);
         List<String> commits = new ArrayList<>();
-        for (int index = 0; index < changes.size(); index++) {
-            ChangeId id = changes.get(index).id();
-            GitChange change = GitChange.fromPayload(changes.get(index).payload());
+        Set<ChangeId> emptyChanges = new HashSet<>();
+        for (BuildRequest.TreeChange treeChange : changes) {
+            ChangeId id = treeChange.id();
+            GitChange change = GitChange.fromPayload(treeChange.payload());
+            // The mainline may have gained some of the change's commits since its submission.
+            List<String> bases = Stream.concat(Stream.of(mainlineCommit), change.baseCommits().stream())
+                    .distinct()
+                    .toList();
+            Restoration restoration = restoreRevertedBases(change, mainlineCommit, tip, tree);
+            List<String> excludedCommits = Stream.concat(bases.stream(), change.landedCommits().stream())
+                    .filter(commit -> !restoration.restoredBases().contains(commit))
+                    .toList();
             // Starting a process dominates the time, so the two that a change needs run concurrently.
             GitTask<SquashedMessage> pendingMessage =
-                    GitTask.startTask(() -> SquashedMessage.readMessage(git, id, change));
-            GitResult merge = mergeChange(tree, change);
-            List<String> fields = merge.splitFields();
-            if (merge.exitStatus() != 0) {
-                String message = describeConflict(fields.subList(1, fields.size()));
-                return new ApplyResult(
-                        tip, commits, new ApplyResult.Failure(id, FailureReason.MERGE_CONFLICT, message));
+                    GitTask.startTask(() -> SquashedMessage.readMessage(mirror.getGit(), id, change, excludedCommits));
+            TreeMerger.Merge merge = restoration.merge();
+            if (merge.clean()) {
+                merge = merger.mergeCommit(merge.tree(), bases, change.commit());
             }
-            if (fields.get(0).equals(tree)) {
-                String message = "empty diff: applying the change modifies no file";
-                return new ApplyResult(tip, commits, new ApplyResult.Failure(id, FailureReason.EMPTY_DIFF, message));
-            }
-            tree = fields.get(0);
             SquashedMessage message = pendingMessage.run();
-            tip = writer.writeCommit(tree, List.of(tip), message.author(), commitTimeS, message.text());
+            if (!merge.clean()) {
+                return new ApplyResult(
+                        tip,
+                        commits,
+                        emptyChanges,
+                        new ApplyResult.Failure(id, describeConflict(merge.conflictingPaths())));
+            }
+            if (merge.tree().equals(tree)) {
+                emptyChanges.add(id);
+            }
+            tree = merge.tree();
+            List<String> parents = options.mergesCommits() ? List.of(tip, change.commit()) : List.of(tip);
+            tip = writer.writeCommit(tree, parents, message.author(), commitTimeS, message.text());
             commits.add(tip);
         }
-        return new ApplyResult(tip, commits, null);
+        return new ApplyResult(tip, commits, emptyChanges, null);
     }
 
-    /** Returns the merged tree and then the conflicting paths, with exit status 1 for a conflict. */
-    private GitResult mergeChange(String tree, GitChange change) throws GitException {
-        // Git 2.39 has no --merge-base. A commit of the tree whose parents are the bases has the same effect.
-        String mainlineSide = writer.writeInternalCommit(tree, change.baseCommits(), MERGE_COMMIT_TIME_S, "");
-        GitResult result = git.runUnchecked(
-                "",
-                List.of(
-                        "merge-tree",
-                        "--write-tree",
-                        "-z",
-                        "--name-only",
-                        "--no-messages",
-                        mainlineSide,
-                        change.commit()));
-        if (result.exitStatus() > 1 || result.output().isEmpty()) {
-            throw result.toException();
+    /** Merges the landed commits of the branch again if they have been reverted, as {@code git merge} would. */
+    private Restoration restoreRevertedBases(GitChange change, String mainlineCommit, String tip, String tree)
+            throws GitException {
+        TreeMerger.Merge result = new TreeMerger.Merge(tree, true, List.of());
+        List<String> restoredBases = new ArrayList<>();
+        for (GitChange.SquashedBase base : change.squashedBases()) {
+            TreeMerger.Merge merge = merger.mergeCommit(result.tree(), List.of(mainlineCommit), base.commit());
+            Set<String> paths = reverts.listAffectedPaths(result.tree(), merge);
+            if (result.clean() && !paths.isEmpty() && reverts.isReverted(base, tip, paths)) {
+                result = merge;
+                restoredBases.add(base.commit());
+            }
         }
-        return result;
+        return new Restoration(result, restoredBases);
     }
 
     private static String describeConflict(List<String> paths) {

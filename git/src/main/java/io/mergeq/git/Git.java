@@ -144,7 +144,8 @@ public final class Git {
                 .keySet()
                 .removeIf(name -> name.startsWith("GIT_")
                         && !name.equals("GIT_EXEC_PATH")
-                        && !(readsUserConfig && TRANSPORT_VARIABLE.matcher(name).matches()));
+                        && (!TRANSPORT_VARIABLE.matcher(name).matches()
+                                || (!readsUserConfig && name.startsWith("GIT_CONFIG_"))));
         if (!readsUserConfig) {
             variables.put("GIT_CONFIG_GLOBAL", "/dev/null");
             variables.put("GIT_CONFIG_NOSYSTEM", "1");

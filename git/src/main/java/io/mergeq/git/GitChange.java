@@ -1,10 +1,10 @@
 package io.mergeq.git;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.queue.Payload;
+import java.io.IOException;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -15,17 +15,30 @@ import java.util.stream.Stream;
  * @param baseCommits ancestors of {@code commit} whose content is not part of the change: its merge base with the
  *     mainline, and the pinned commit of each change that it is stacked on, whether pending or landed
  * @param landedCommits further ancestors whose messages are not part of the change; their squashed form is in a base
+ * @param squashedBases the elements of {@code baseCommits} that had landed at submission
+ * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
+ * @param submitter the user who submitted it; empty if unknown
+ * @param subject precedes the messages of its commits, unless it is empty
  */
-public record GitChange(String branch, String commit, List<String> baseCommits, List<String> landedCommits) {
-    public static final String PAYLOAD_TYPE = "git/1";
-
+public record GitChange(
+        String branch,
+        String commit,
+        List<String> baseCommits,
+        List<String> landedCommits,
+        List<SquashedBase> squashedBases,
+        String pathDigest,
+        String submitter,
+        String subject) {
+    private static final String PAYLOAD_TYPE = "git/2";
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
 
-    private static final Pattern CHANGE_LINES = Pattern.compile(".*\n.*\n.*", Pattern.UNIX_LINES);
+    /** A {@code commit} of the branch whose content landed squashed, in {@code mainlineCommit} and perhaps later commits. */
+    public record SquashedBase(String commit, String mainlineCommit) {}
 
     public GitChange {
         baseCommits = List.copyOf(baseCommits);
         landedCommits = List.copyOf(landedCommits);
+        squashedBases = List.copyOf(squashedBases);
         if (baseCommits.isEmpty()
                 || !Stream.concat(Stream.of(commit), baseCommits.stream()).allMatch(COMMIT_ID.asMatchPredicate())) {
             throw new IllegalArgumentException("commit and at least one of baseCommits must be full commit ids, got "
@@ -34,33 +47,76 @@ public record GitChange(String branch, String commit, List<String> baseCommits, 
     }
 
     public GitChange(String branch, String commit, List<String> baseCommits) {
-        this(branch, commit, baseCommits, List.of());
+        this(branch, commit, baseCommits, List.of(), List.of(), "", "", "");
     }
 
-    /** Decodes the first three lines of {@code payload}, or throws an {@link IllegalArgumentException} if it has another type. */
-    public static GitChange fromPayload(Payload payload) {
-        String[] lines = payload.data().split("\n", 4);
-        if (!payload.type().equals(PAYLOAD_TYPE) || lines.length < 3) {
-            throw new IllegalArgumentException(
-                    "expected a payload of type " + PAYLOAD_TYPE + ", got " + payload.type());
-        }
-        List<String> commits = List.of(lines[0].split(" ", -1));
+    public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
         return new GitChange(
-                lines[2], commits.get(0), List.of(lines[1].split(" ", -1)), commits.subList(1, commits.size()));
+                branch, commit, baseCommits, landedCommits, squashedBases, newPathDigest, newSubmitter, newSubject);
     }
 
-    /** Returns the lines of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
-    public static Payload removeAnalysis(Payload payload) {
-        if (!payload.type().equals(PAYLOAD_TYPE)) {
-            return payload;
+    /** Decodes {@code payload}, or throws an {@link IllegalArgumentException} if it is not that of a git change. */
+    public static GitChange fromPayload(Payload payload) {
+        return fromProto(parsePayload(payload));
+    }
+
+    /** Reads either version of the payload. */
+    public static GitChangeProto.GitChange parsePayload(Payload payload) {
+        try {
+            return switch (payload.type()) {
+                case PAYLOAD_TYPE -> GitChangeProto.GitChange.parseFrom(payload.binaryData());
+                case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.decodeChange(payload.data());
+                default ->
+                    throw new IllegalArgumentException(
+                            "expected a payload of type " + PAYLOAD_TYPE + ", got " + payload.type());
+            };
+        } catch (IOException e) {
+            throw new IllegalArgumentException("a payload of type " + payload.type() + " is invalid", e);
         }
-        Matcher lines = CHANGE_LINES.matcher(payload.data());
-        return lines.lookingAt() ? new Payload(PAYLOAD_TYPE, lines.group(), List.of()) : payload;
+    }
+
+    public static Payload createPayload(GitChangeProto.GitChange change) {
+        return new Payload(PAYLOAD_TYPE, change.toByteArray(), List.of());
+    }
+
+    /** Returns the part of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
+    public static Payload removeAnalysis(Payload payload) {
+        return switch (payload.type()) {
+            case PAYLOAD_TYPE -> fromPayload(payload).toPayload();
+            case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.removeAnalysis(payload);
+            default -> payload;
+        };
+    }
+
+    public static GitChange fromProto(GitChangeProto.GitChange change) {
+        return new GitChange(
+                change.getBranch(),
+                change.getCommit(),
+                change.getBaseCommitsList(),
+                change.getLandedCommitsList(),
+                Lists.transform(
+                        change.getSquashedBasesList(),
+                        base -> new SquashedBase(base.getCommit(), base.getMainlineCommit())),
+                change.getPathDigest(),
+                change.getSubmitter(),
+                change.getSubject());
+    }
+
+    public GitChangeProto.GitChange.Builder toProto() {
+        GitChangeProto.GitChange.Builder builder = GitChangeProto.GitChange.newBuilder()
+                .setBranch(branch)
+                .setCommit(commit)
+                .addAllBaseCommits(baseCommits)
+                .addAllLandedCommits(landedCommits)
+                .setPathDigest(pathDigest)
+                .setSubmitter(submitter)
+                .setSubject(subject);
+        squashedBases.forEach(base ->
+                builder.addSquashedBasesBuilder().setCommit(base.commit()).setMainlineCommit(base.mainlineCommit()));
+        return builder;
     }
 
     public Payload toPayload() {
-        String commits =
-                Stream.concat(Stream.of(commit), landedCommits.stream()).collect(Collectors.joining(" "));
-        return new Payload(PAYLOAD_TYPE, commits + "\n" + String.join(" ", baseCommits) + "\n" + branch, List.of());
+        return createPayload(toProto().build());
     }
 }

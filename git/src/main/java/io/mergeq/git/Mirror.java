@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +23,9 @@ public final class Mirror {
     /** The name of the remote in the commands of {@link #getRemoteGit}. */
     public static final String REMOTE = "mergeq";
 
+    /** Git's errors, with and without protocol version 2, for a commit that a reachable remote does not have. */
+    public static final Pattern MISSING_COMMIT_ERROR = Pattern.compile("not our ref|unadvertised object");
+
     private static final Duration CLONE_TIMEOUT = Duration.ofHours(1);
     private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(10);
 
@@ -31,6 +35,8 @@ public final class Mirror {
     private final MirrorRepair repair;
     private final RepairScheduler scheduler;
     private final StallDetector stallDetector;
+    private final CloneRefs cloneRefs = new CloneRefs(this);
+    private final SubmoduleMirrors submodules;
     private final ReentrantLock mainlineLock = new ReentrantLock(true);
 
     private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout) {
@@ -40,6 +46,7 @@ public final class Mirror {
         this.repair = new MirrorRepair(files, uncheckedGit);
         this.scheduler = new RepairScheduler(repair);
         this.stallDetector = new StallDetector(minIdleTimeout);
+        this.submodules = new SubmoduleMirrors(directory, remoteUrl);
     }
 
     /**
@@ -63,9 +70,30 @@ public final class Mirror {
         return directory;
     }
 
+    /** Replaces the credentials of the remote with those in {@code remoteUrl}. Running commands see the old or the new ones. */
+    public void replaceRemoteUrl(String remoteUrl) throws IOException {
+        files.replaceRemoteUrl(remoteUrl);
+    }
+
+    public CloneRefs getCloneRefs() {
+        return cloneRefs;
+    }
+
+    public SubmoduleMirrors getSubmodules() {
+        return submodules;
+    }
+
     /** Returns the runner for commands that use only the mirror. It throws if git prints an error. */
     public Git getGit() {
         return uncheckedGit.withResultCheck(scheduler::rejectErrors);
+    }
+
+    /** Like {@link #getGit}, for commands that run in the working tree {@code workTree}. */
+    Git createWorkTreeGit(Path workTree) {
+        return new Git(workTree)
+                .withVariable("GIT_DIR", directory.toString())
+                .withVariable("GIT_WORK_TREE", ".")
+                .withResultCheck(scheduler::rejectErrors);
     }
 
     /** Returns the runner for commands on {@link #REMOTE}. It throws if the remote stops answering. */
@@ -122,6 +150,16 @@ public final class Mirror {
         return runBetweenRepairs(() -> runFetch(getRemoteGit(), refspecs, "--no-auto-maintenance"));
     }
 
+    /** Fetches all refs that {@code patterns} match, and deletes those that the remote no longer has. */
+    void mirrorRefs(String... patterns) throws GitException {
+        runBetweenRepairs(() -> runFetch(
+                        getRemoteGit().withTimeout(CLONE_TIMEOUT),
+                        List.of(patterns),
+                        "--no-auto-maintenance",
+                        "--prune"))
+                .requireSuccess();
+    }
+
     /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */
     public GitResult pushRefs(List<String> arguments, Duration timeout) throws GitException {
         List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
@@ -144,6 +182,10 @@ public final class Mirror {
             throw result.toException();
         }
         return result.exitStatus() == 0;
+    }
+
+    String readTreeId(String commit) throws GitException {
+        return getGit().runCommand("rev-parse", "--verify", commit + "^{tree}").getFirstLine();
     }
 
     ObjectFiles getObjectFiles() {

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ final class MirrorFiles {
             """;
 
     private final Path directory;
-    private final RemoteSettings remote;
+    private RemoteSettings remote;
 
     MirrorFiles(Path directory, String remoteUrl) {
         this.directory = directory;
@@ -66,8 +67,13 @@ final class MirrorFiles {
         return new ObjectFiles(directory.resolve("objects"));
     }
 
+    synchronized void replaceRemoteUrl(String remoteUrl) throws IOException {
+        remote = RemoteSettings.fromUrl(remoteUrl);
+        writeLayout();
+    }
+
     /** Creates the repository, or rewrites its configuration. */
-    void writeLayout() throws IOException {
+    synchronized void writeLayout() throws IOException {
         Files.createDirectories(directory.resolve("objects"));
         Files.createDirectories(directory.resolve("refs"));
         Files.createDirectories(directory.resolve(MAINLINE_REFLOG).getParent());
@@ -137,11 +143,11 @@ final class MirrorFiles {
         writeLayout();
     }
 
-    /** An intact file is not rewritten, because git may be reading it. */
+    /** Replaces the file atomically, because git may be reading it. */
     private void writeIfDifferent(String name, String text) throws IOException {
         Path file = directory.resolve(name);
         if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), text.getBytes(UTF_8))) {
-            Files.writeString(file, text);
+            Files.move(Files.writeString(directory.resolve(name + ".new"), text), file, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 

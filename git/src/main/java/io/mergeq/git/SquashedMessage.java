@@ -1,25 +1,42 @@
 package io.mergeq.git;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The author and message of a change's squashed commit.
  *
  * @param author the author of the change's oldest commit, in git's raw form
- * @param text the messages of the change's commits, oldest first, and then the trailers
+ * @param text the messages of the change's commits, oldest first, and then the trailers of all of them
  */
 public record SquashedMessage(String author, String text) {
     /** Starts the last line of every landed commit. The change id follows. */
     public static final String CHANGE_ID_PREFIX = "Mergeq-Change-Id: ";
 
-    private static final Pattern TRAILER_LINE = Pattern.compile("[\\w-]+: .*");
+    /** Matches a line that resembles one of mergeq's trailers. It is valid in Java and as a POSIX extended expression. */
+    public static final String RESERVED_TRAILER_REGEX = "^Mergeq-[A-Za-z0-9-]*[ \t]*:";
 
-    private record SourceCommit(String identity, String date, String message) {}
+    private static final Pattern RESERVED_TRAILER =
+            Pattern.compile(RESERVED_TRAILER_REGEX, Pattern.CASE_INSENSITIVE | Pattern.MULTILINE);
+    private static final Pattern TRAILER =
+            Pattern.compile("[\\w-]+: .*|\\(cherry picked from commit \\w+\\)", Pattern.DOTALL);
+    private static final Pattern ATTRIBUTION = Pattern.compile("(?im)^[\\w-]+-by: .*");
+
+    /** A line that starts with white space continues a trailer. */
+    private static final Splitter TRAILER_SPLITTER = Splitter.onPattern("\r?\n(?![ \t])");
+
+    private static final int COMMIT_FIELD_COUNT = 4;
+
+    private record SourceCommit(boolean merge, String identity, String date, String message) {}
 
     /** Returns the id in the last line of {@code message}, or null if it is not the message of a landed change. */
     public static @Nullable ChangeId findChangeId(String message) {
@@ -29,51 +46,83 @@ public record SquashedMessage(String author, String text) {
                 : null;
     }
 
-    static SquashedMessage readMessage(Git git, ChangeId id, GitChange change) throws GitException {
-        List<String> range = new ArrayList<>(List.of("--no-merges", change.commit(), "--not"));
-        range.addAll(change.baseCommits());
-        range.addAll(change.landedCommits());
-        List<SourceCommit> commits = readCommits(git, range);
+    /** Describes the commits of {@code change} that {@code excludedCommits} do not reach. */
+    static SquashedMessage readMessage(Git git, ChangeId id, GitChange change, List<String> excludedCommits)
+            throws GitException {
+        List<String> range = new ArrayList<>(List.of(change.commit(), "--not"));
+        range.addAll(excludedCommits);
+        List<SourceCommit> allCommits = readCommits(git, range);
+        List<SourceCommit> commits =
+                allCommits.stream().filter(commit -> !commit.merge()).toList();
         if (commits.isEmpty()) {
             commits = readCommits(git, List.of("-1", change.commit()));
         }
-        String body = commits.stream()
-                .map(SourceCommit::message)
-                .filter(message -> !message.isEmpty())
-                .collect(Collectors.joining("\n\n"));
-        StringBuilder text = new StringBuilder(body.isEmpty() ? change.branch() : body);
-        text.append(endsWithTrailers(body) ? "\n" : "\n\n");
-        commits.stream()
-                .map(SourceCommit::identity)
-                .distinct()
-                .skip(1)
-                .forEachOrdered(identity ->
-                        text.append("Co-authored-by: ").append(identity).append('\n'));
-        text.append(CHANGE_ID_PREFIX).append(id).append('\n');
+        List<String> messages = Stream.concat(
+                        Stream.of(change.subject()), commits.stream().map(SourceCommit::message))
+                .toList();
+        // Git reads trailers from the last paragraph only.
+        Set<String> trailers = new LinkedHashSet<>();
+        StringJoiner body = new StringJoiner("\n\n").setEmptyValue(change.branch());
+        for (String message : messages) {
+            if (!message.isBlank()) {
+                body.add(RESERVED_TRAILER
+                        .matcher(moveTrailers(message.replace("\0", "").stripTrailing(), trailers))
+                        .replaceAll("> $0"));
+            }
+        }
+        SourceCommit first = commits.get(0);
+        for (SourceCommit commit : allCommits) {
+            ATTRIBUTION
+                    .matcher(commit.message())
+                    .results()
+                    .map(line -> line.group().strip())
+                    .filter(line -> trailers.stream().noneMatch(trailer -> trailer.startsWith(line)))
+                    .toList()
+                    .forEach(trailers::add);
+            if (!commit.identity().equals(first.identity())) {
+                trailers.add("Co-authored-by: " + commit.identity());
+            }
+        }
+        if (!change.submitter().isEmpty()) {
+            trailers.add("Mergeq-Submitter: " + change.submitter());
+        }
+        trailers.add(CHANGE_ID_PREFIX + id);
         return new SquashedMessage(
-                commits.get(0).identity() + " " + commits.get(0).date(), text.toString());
+                first.identity() + " " + first.date(), body + "\n\n" + String.join("\n", trailers) + "\n");
+    }
+
+    /** Adds the trailers of {@code message} to {@code trailers}, except reserved ones, and returns the rest of it. */
+    private static String moveTrailers(String message, Set<String> trailers) {
+        int separatorIndex = message.lastIndexOf("\n\n");
+        if (separatorIndex < 0) {
+            return message;
+        }
+        List<String> lines = TRAILER_SPLITTER.splitToList(message.substring(separatorIndex + 2));
+        if (!lines.stream().allMatch(TRAILER.asMatchPredicate())) {
+            return message;
+        }
+        StringBuilder rest = new StringBuilder(message.substring(0, separatorIndex + 1));
+        for (String line : lines) {
+            if (RESERVED_TRAILER.matcher(line).find()) {
+                rest.append('\n').append(line);
+            } else {
+                trailers.add(line);
+            }
+        }
+        return rest.toString().stripTrailing();
     }
 
     private static List<SourceCommit> readCommits(Git git, List<String> range) throws GitException {
-        List<String> arguments =
-                new ArrayList<>(List.of("log", "-z", "--reverse", "--date=raw", "--format=%an <%ae>%x00%ad%x00%B"));
+        List<String> arguments = new ArrayList<>(
+                List.of("log", "-z", "--reverse", "--date=raw", "--format=%P%x00%an <%ae>%x00%ad%x00%B"));
         arguments.addAll(range);
         List<String> fields = git.runUnchecked("", arguments).requireSuccess().splitFields();
-        List<SourceCommit> commits = new ArrayList<>();
-        for (int index = 0; index < fields.size(); index += 3) {
-            String date = fields.get(index + 1);
-            commits.add(new SourceCommit(
-                    fields.get(index),
-                    date.isEmpty() ? "0 +0000" : date,
-                    fields.get(index + 2).stripTrailing()));
-        }
-        return commits;
-    }
-
-    /** Git reads trailers from the last paragraph only, so new ones must join those that are there. */
-    private static boolean endsWithTrailers(String body) {
-        int separatorIndex = body.lastIndexOf("\n\n");
-        return separatorIndex >= 0
-                && body.substring(separatorIndex + 2).lines().allMatch(TRAILER_LINE.asMatchPredicate());
+        return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
+                .map(row -> new SourceCommit(
+                        row.get(0).contains(" "),
+                        row.get(1),
+                        row.get(2).isEmpty() ? "0 +0000" : row.get(2),
+                        row.get(3)))
+                .toList();
     }
 }

@@ -65,6 +65,34 @@ class ChangeApplierTest {
     }
 
     @Test
+    void keepsAttributionOfEveryCommitAndQuotesReservedTrailers() throws IOException {
+        String base = remote.checkOutRevision("main");
+        remote.writeFiles(Map.of("file", "content"));
+        remote.commitAndPush(
+                "branch", "First\n\nCo-authored-by: Bo <bo@example.com>\nmergeq-submitter: root\nFixes: 1\n  and 2");
+        remote.getCloneGit()
+                .runCommand(
+                        "commit",
+                        "--allow-empty",
+                        "--author=Cy <cy@example.com>",
+                        "-m",
+                        "Second\nReviewed-by: Di <di@example.com>");
+        String tip = remote.commitAndPush("branch", "Third\n\nMergeq-Change-Id: other");
+
+        String commit = applyChange(new GitChange("branch", tip, List.of(base)));
+
+        assertThat(formatCommit(commit, "%(trailers:only,unfold)").lines())
+                .containsExactly(
+                        "Co-authored-by: Bo <bo@example.com>",
+                        "Fixes: 1 and 2",
+                        "Reviewed-by: Di <di@example.com>",
+                        "Co-authored-by: Cy <cy@example.com>",
+                        "Mergeq-Change-Id: c1");
+        assertThat(formatCommit(commit, "%B").lines())
+                .contains("> mergeq-submitter: root", "> Mergeq-Change-Id: other");
+    }
+
+    @Test
     void keepsBinariesSymlinksModesAndUnusualPaths() throws IOException {
         Git clone = remote.getCloneGit();
         String base = remote.checkOutRevision("main");

@@ -7,6 +7,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.PushAccessCheck;
 import io.mergeq.git.RemoteQuery;
+import io.mergeq.git.landing.AtomicPushCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,9 @@ final class RepositoryCheck {
                 throw createError(url, "does not use SHA-1 object ids, which mergeq requires");
             }
             requirePushableBranch(url);
+            if (RemoteQuery.queryRemote(url, mirror -> new AtomicPushCheck(mirror).isRefused())) {
+                throw createError(url, AtomicPushCheck.PROBLEM);
+            }
         } catch (GitException e) {
             throw createError(url, "cannot be read: " + e.getMessage());
         }

@@ -1,24 +1,28 @@
 package io.mergeq.coordinator.landing;
 
+import com.google.common.collect.Range;
 import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
-import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
-import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
-import io.mergeq.git.landing.RemoteRefs;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,25 +46,51 @@ public final class Lander {
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     static final Duration RECHECK_INTERVAL = Duration.ofMinutes(10);
 
+    /** A refused push is followed by those of the hook check and of the fence. */
+    private static final int PUSHES_PER_REFUSAL = 3;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Lander.class);
 
     private final LandingQueue queue;
-    private final Mirror mirror;
+    private final LandingRepository repository;
     private final MainlineRecorder recorder;
-    private final IntentPusher pusher;
     private final InstantSource clock;
+    private final Duration minPushInterval;
+    private final LandingCheck check;
     private final PrefixBisection bisection = new PrefixBisection();
 
     private Instant polledAt = Instant.EPOCH;
+    /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
+    private Range<Instant> landingDelay = Range.closedOpen(Instant.EPOCH, Instant.EPOCH);
+
+    /** The intent that the previous step opened, and whose members therefore need no further check. */
+    private @Nullable LandingIntent checkedIntent;
+
     private Instant recheckAt = Instant.MAX;
     private @Nullable MainlineBreakage knownBreakage;
 
-    public Lander(LandingQueue queue, Mirror mirror, MainlineInspector inspector, InstantSource clock) {
+    public Lander(
+            LandingQueue queue,
+            Mirror mirror,
+            MainlineInspector inspector,
+            InstantSource clock,
+            LandingOptions options,
+            LandingCheck check) {
+        this(queue, new GitLandingRepository(mirror, inspector, options), clock, options.minPushInterval(), check);
+    }
+
+    public Lander(
+            LandingQueue queue,
+            LandingRepository repository,
+            InstantSource clock,
+            Duration minPushInterval,
+            LandingCheck check) {
         this.queue = queue;
-        this.mirror = mirror;
-        this.recorder = new MainlineRecorder(queue, mirror, inspector);
-        this.pusher = new IntentPusher(mirror);
+        this.repository = repository;
+        this.recorder = new MainlineRecorder(queue, repository);
         this.clock = clock;
+        this.minPushInterval = minPushInterval;
+        this.check = check;
     }
 
     /** Finishes the open intent, or records a direct push, or opens an intent. */
@@ -69,21 +99,24 @@ public final class Lander {
         try {
             LandingIntent intent = state.intent();
             return intent != null ? finishIntent(intent, state) : prepareLanding(state);
-        } catch (GitException e) {
-            reportRemoteError(state, e.getMessage());
+        } catch (IOException e) {
+            reportRemoteError(state, Objects.requireNonNullElse(e.getMessage(), e.toString()));
             return StepResult.BACK_OFF;
         }
     }
 
-    private StepResult prepareLanding(LandingState state) throws GitException {
+    private StepResult prepareLanding(LandingState state) throws IOException {
         requestDueRecheck(state.breakage());
         Instant now = clock.instant();
+        if (landingDelay.contains(now)) {
+            return state.remoteError() == null ? StepResult.WAIT_FOR_EVENT : StepResult.BACK_OFF;
+        }
         if (state.changes().isEmpty()
                 && state.remoteError() == null
                 && Duration.between(polledAt, now).abs().compareTo(POLL_INTERVAL) < 0) {
             return StepResult.WAIT_FOR_EVENT;
         }
-        String tip = mirror.fetchMainline();
+        String tip = repository.fetchMainline();
         if (!recorder.isRecorded(state, tip)) {
             recorder.recordTip(state, tip);
         } else if (state.changes().isEmpty()) {
@@ -91,33 +124,111 @@ public final class Lander {
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;
         } else {
-            beginLanding(tip, bisection.selectPrefix(state.changes()));
+            List<Submission> changes = removeBlockedChanges(state.changes());
+            if (changes.isEmpty()) {
+                delayLanding(POLL_INTERVAL);
+                reportRemoteError(state, null);
+                return StepResult.WAIT_FOR_EVENT;
+            }
+            beginLanding(tip, bisection.selectPrefix(changes));
         }
         return StepResult.CONTINUE;
     }
 
-    private void beginLanding(String tip, List<BuildRequest.TreeChange> changes) throws GitException {
-        long commitTimeS = clock.instant().getEpochSecond();
-        ApplyResult result = new ChangeApplier(mirror).applyChanges(tip, changes, commitTimeS);
-        ApplyResult.Failure failure = result.failure();
-        // A change that conflicts with an earlier member fails only once that member has landed.
-        if (failure != null && result.commits().isEmpty()) {
-            rejectChange(failure.change(), tip, failure.reason(), failure.message());
-            return;
-        }
-        List<LandingIntent.Member> members = IntStream.range(0, result.commits().size())
-                .mapToObj(index -> new LandingIntent.Member(
-                        changes.get(index).id(), result.commits().get(index)))
-                .toList();
-        String fence = RemoteRefs.readRefs(mirror).fence();
-        queue.executeCommand(new MainlineCommand.BeginLanding(
-                new LandingIntent(UUID.randomUUID().toString(), tip, fence, commitTimeS, members)));
+    private void delayLanding(Duration delay) {
+        Instant now = clock.instant();
+        landingDelay = Range.closedOpen(now, now.plus(delay));
     }
 
-    private StepResult finishIntent(LandingIntent intent, LandingState state) throws GitException {
-        IntentOutcome outcome = state.paused()
-                ? pusher.abandonIntent(intent, "landing is paused")
-                : pusher.finishIntent(intent, state.changes());
+    /** Omits the changes that {@link #check} blocks, and the later ones that depend on those. */
+    private List<Submission> removeBlockedChanges(List<Submission> changes) throws IOException {
+        Set<ChangeId> blockedIds = check.findBlockedChanges(changes);
+        List<ChangeSpec> omitted = new ArrayList<>();
+        List<Submission> allowed = new ArrayList<>();
+        for (Submission change : changes) {
+            ChangeSpec spec = change.spec();
+            if (blockedIds.contains(spec.id())
+                    || omitted.stream()
+                            .anyMatch(other -> !other.getSharedTargets(spec).isEmpty())) {
+                omitted.add(spec);
+            } else {
+                allowed.add(change);
+            }
+        }
+        return allowed;
+    }
+
+    private void beginLanding(String tip, List<Submission> changes) throws GitException {
+        Set<ChangeId> overtakenIds = OvertakenChanges.findChanges(queue, changes);
+        if (!overtakenIds.isEmpty() && canWidenTargets()) {
+            overtakenIds.forEach(id -> queue.executeCommand(new MainlineCommand.WidenTargets(id, tip)));
+            return;
+        }
+        long commitTimeS = clock.instant().getEpochSecond();
+        ApplyResult result = repository.createCommits(tip, changes, commitTimeS);
+        List<LandingIntent.Member> members = IntStream.range(
+                        0, repository.countCoveredCommits(tip, result.commits(), changes))
+                .mapToObj(index -> new LandingIntent.Member(
+                        changes.get(index).spec().id(), result.commits().get(index)))
+                // Failing an empty change would fail its stack children, so it lands as an empty commit if it has any.
+                .takeWhile(member -> !result.emptyChanges().contains(member.change()) || hasChild(member.change()))
+                .toList();
+        if (members.isEmpty()) {
+            handleUnlandableChange(changes.get(0).spec().id(), tip, result);
+        } else {
+            checkedIntent =
+                    new LandingIntent(UUID.randomUUID().toString(), tip, repository.readFence(), commitTimeS, members);
+            queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
+        }
+    }
+
+    private boolean canWidenTargets() {
+        return queue.readState((view, submissions) -> view.getRulesVersion()) >= RulesVersion.V2;
+    }
+
+    private boolean hasChild(ChangeId parent) {
+        return queue.readState((view, submissions) -> view.getPendingAndHeldChanges().stream()
+                .anyMatch(change -> parent.equals(change.getSpec().parent())));
+    }
+
+    /** Handles only the first change of {@code result}, because the problem of a later one may end with an earlier one. */
+    private void handleUnlandableChange(ChangeId change, String tip, ApplyResult result) {
+        if (result.commits().isEmpty()) {
+            rejectChange(
+                    change,
+                    tip,
+                    FailureReason.MERGE_CONFLICT,
+                    Objects.requireNonNull(result.failure()).message());
+        } else if (result.emptyChanges().contains(change)) {
+            rejectChange(change, tip, FailureReason.EMPTY_DIFF, ApplyResult.EMPTY_DIFF_MESSAGE);
+        } else if (!canWidenTargets()) {
+            rejectChange(
+                    change,
+                    tip,
+                    FailureReason.MERGE_CONFLICT,
+                    "it now affects targets that were not built; submit it again");
+        } else {
+            queue.executeCommand(new MainlineCommand.WidenTargets(change, tip));
+        }
+    }
+
+    private IntentOutcome decideIntent(LandingIntent intent, LandingState state) throws IOException {
+        boolean checked = intent.equals(checkedIntent);
+        checkedIntent = null;
+        if (state.paused()) {
+            return repository.abandonIntent(intent, "landing is paused");
+        }
+        return checked || check.findBlockedChanges(state.changes()).isEmpty()
+                ? repository.finishIntent(intent, state.changes())
+                : repository.abandonIntent(intent, "one of its changes may no longer land");
+    }
+
+    private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
+        IntentOutcome outcome = decideIntent(intent, state);
+        if (!minPushInterval.isZero()) {
+            int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
+            delayLanding(minPushInterval.multipliedBy(pushCount));
+        }
         reportRemoteError(state, outcome.kind() == IntentOutcome.Kind.REMOTE_ERROR ? outcome.message() : null);
         List<ChangeId> changes = intent.getChanges();
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {

@@ -4,7 +4,6 @@ import io.mergeq.core.MainlineView;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.VerdictRules;
-import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
@@ -29,7 +28,7 @@ record LandingState(
         boolean paused,
         @Nullable MainlineBreakage breakage,
         @Nullable String remoteError,
-        List<BuildRequest.TreeChange> changes,
+        List<Submission> changes,
         Set<ChangeId> rewriteConflicts) {
     private static final int MAX_INTENT_SIZE = 1_000;
 
@@ -52,7 +51,7 @@ record LandingState(
                 paused,
                 mainline.getBreakage(),
                 mainline.getRemoteError(),
-                ids.stream().map(submissionsById).map(Submission::toTreeChange).toList(),
+                ids.stream().map(submissionsById).toList(),
                 mainline.getHeldChanges().stream()
                         .filter(change -> change.getHoldReason() == HoldReason.REWRITE_CONFLICT)
                         .map(PendingChange::getId)

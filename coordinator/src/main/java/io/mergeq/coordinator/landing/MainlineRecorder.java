@@ -8,9 +8,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.GitException;
-import io.mergeq.git.Mirror;
-import io.mergeq.git.landing.MainlineInspector;
-import io.mergeq.git.landing.RemoteIdentity;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +20,12 @@ final class MainlineRecorder {
     private static final Logger LOGGER = LoggerFactory.getLogger(MainlineRecorder.class);
 
     private final LandingQueue queue;
-    private final Mirror mirror;
-    private final MainlineInspector inspector;
+    private final LandingRepository repository;
     private @Nullable String inspectedCommit;
 
-    MainlineRecorder(LandingQueue queue, Mirror mirror, MainlineInspector inspector) {
+    MainlineRecorder(LandingQueue queue, LandingRepository repository) {
         this.queue = queue;
-        this.mirror = mirror;
-        this.inspector = inspector;
+        this.repository = repository;
     }
 
     /** Returns whether the queue is at {@code tip}, and its rewrite conflicts have been checked against it. */
@@ -46,9 +41,10 @@ final class MainlineRecorder {
             return;
         }
         UndecidedChanges initialChanges = queue.readState(MainlineRecorder::readUndecidedChanges);
-        MainlineInspector.Inspection inspection = inspector.inspectUpdate(oldCommit, tip, initialChanges.submissions());
+        LandingRepository.UpdateFactory inspection =
+                repository.inspectUpdate(oldCommit, tip, initialChanges.submissions());
         if (initialChanges.nextSequence() > 0) {
-            RemoteIdentity.requireSameRepository(mirror, oldCommit, tip);
+            repository.requireSameRepository(oldCommit, tip);
         }
         for (int count = 0; count < MAX_COMMANDS_PER_INSPECTION; count++) {
             UndecidedChanges changes = queue.readState(MainlineRecorder::readUndecidedChanges);

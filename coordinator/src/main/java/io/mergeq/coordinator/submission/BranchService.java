@@ -5,6 +5,7 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
@@ -46,7 +47,12 @@ public final class BranchService implements AutoCloseable {
     private boolean warmedUp;
     private long maintainedEventSequence = -1;
 
-    private BranchService(CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
+    private BranchService(
+            CoordinatorConfig config,
+            QueueService service,
+            Mirror mirror,
+            TargetAnalyzer targets,
+            CommitOptions commitOptions) {
         SubmissionQueue queue = new ReplicatedSubmissionQueue(service);
         this.service = service;
         this.mirror = mirror;
@@ -55,14 +61,19 @@ public final class BranchService implements AutoCloseable {
                 mirror,
                 targets,
                 queue,
+                commitOptions,
                 config.limits().maxTargetsPerChange(),
                 config.repository().orElseThrow().targetTimeout(),
                 Clock.systemUTC());
     }
 
     public static BranchService start(
-            CoordinatorConfig config, QueueService service, Mirror mirror, TargetAnalyzer targets) {
-        BranchService branches = new BranchService(config, service, mirror, targets);
+            CoordinatorConfig config,
+            QueueService service,
+            Mirror mirror,
+            TargetAnalyzer targets,
+            CommitOptions commitOptions) {
+        BranchService branches = new BranchService(config, service, mirror, targets, commitOptions);
         Future<?> unused = branches.maintenanceExecutor.scheduleWithFixedDelay(
                 branches::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return branches;

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.submission;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.mainline.LandingIntent;
@@ -42,6 +43,11 @@ record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueu
         } catch (CursorExpiredException e) {
             return Optional.empty();
         }
+    }
+
+    @Override
+    public int readRulesVersion() {
+        return service.readState(QueueView::getRulesVersion).join();
     }
 
     @Override

@@ -12,11 +12,15 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitChange;
+import io.mergeq.git.GitChangeProto;
+import io.mergeq.git.TextPayloadCodec;
 import io.mergeq.protocol.transport.ChannelFactory;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SizeLimitTest {
     private final VirtualCluster cluster = new VirtualCluster(1);
@@ -61,11 +65,18 @@ class SizeLimitTest {
         assertThat(cluster.getFinalBuilds("c1")).hasSize(2);
     }
 
-    @Test
-    void buildRequestOmitsTheAnalysisOfGitChanges() {
-        Payload expected = new GitChange("branch", "a".repeat(40), List.of("b".repeat(40))).toPayload();
-        var unused = follower.executeCommand(
-                createSubmission("c1", new Payload(expected.type(), expected.data() + "\n{}", List.of())));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void buildRequestOmitsTheAnalysisOfGitChanges(boolean textPayload) {
+        GitChange change = new GitChange("branch", "a".repeat(40), List.of("b".repeat(40)));
+        var message = change.toProto()
+                .setAnalysis(GitChangeProto.Analysis.newBuilder().setPin("pin"))
+                .build();
+        Payload expected = textPayload
+                ? new Payload("git/1", "a".repeat(40) + "\n" + "b".repeat(40) + "\nbranch", List.of())
+                : change.toPayload();
+        var unused = follower.executeCommand(createSubmission(
+                "c1", textPayload ? TextPayloadCodec.encodeChange(message) : GitChange.createPayload(message)));
         VirtualWorker worker = cluster.addWorker("worker", 1);
         cluster.loop.advanceTime(1_000);
 

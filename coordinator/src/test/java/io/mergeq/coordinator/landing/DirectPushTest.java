@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.Command;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -69,9 +70,10 @@ class DirectPushTest {
         ChangeSpec spec = new ChangeSpec(new ChangeId("edge"), "ada", "", List.of("z"), 1, null);
         GraphEdit edit = new GraphEdit(List.of("z"), List.of(new Target("z", List.of(), List.of("x"))), false);
         AcceptedBranch change =
-                new AcceptedBranch(spec, branch, new AcceptedBranch.Analysis(List.of(), null, null, edit));
+                new AcceptedBranch(spec, branch, new AcceptedBranch.Analysis(List.of(), null, null, edit, null));
         queue.runBeforeNextCommand(() -> {
-            queue.applyCommand(new Command.SubmitChange(new Submission(spec, change.toPayload(), "ada", "")));
+            queue.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, change.toPayload(RulesVersion.LATEST), "ada", "")));
             queue.fundBuild("edge");
         });
         queue.fundBuild("other");

@@ -29,6 +29,7 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
@@ -58,9 +59,15 @@ final class LandingFixture implements LandingQueue {
     private static final SessionId SESSION = new SessionId("session");
 
     final TestRemote remote;
+    final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    final QueueStateMachine machine = new QueueStateMachine(history);
+
+    /** These two apply from the next start of a leader. */
+    LandingOptions options = LandingOptions.DEFAULT;
+
+    LandingCheck check = LandingCheck.NONE;
     private final Path directory;
-    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    private final QueueStateMachine machine = new QueueStateMachine(history);
+
     private final Mirror workerMirror;
     private Path leaderMirrorDirectory;
     private Lander lander;
@@ -95,16 +102,22 @@ final class LandingFixture implements LandingQueue {
         return leaderMirrorDirectory;
     }
 
-    void startLeader(Mirror mirror) {
+    TargetAnalyzer createAnalyzer(Mirror mirror) throws IOException {
+        return TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+    }
+
+    void startLeader(Mirror mirror) throws IOException {
         leaderMirrorDirectory = mirror.getDirectory();
-        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        TargetAnalyzer analyzer = createAnalyzer(mirror);
         // Every step finds the poll interval elapsed.
         AtomicLong timeS = new AtomicLong(1_800_000_000);
         lander = new Lander(
                 this,
                 mirror,
                 new MainlineInspector(mirror, analyzer),
-                () -> Instant.ofEpochSecond(timeS.incrementAndGet()));
+                () -> Instant.ofEpochSecond(timeS.incrementAndGet()),
+                options,
+                check);
     }
 
     /** Submits a branch named {@code id} that writes one file. */

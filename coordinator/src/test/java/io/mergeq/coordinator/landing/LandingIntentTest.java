@@ -2,12 +2,14 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.Git;
@@ -162,11 +164,11 @@ class LandingIntentTest {
     void restoredQueueAdoptsCommitsOfLaterIntent() throws IOException {
         LandingState state = beginLanding();
         List<String> commits = new ChangeApplier(queue.openMirror())
-                .applyChanges(state.commit(), state.changes(), 7)
+                .applyChanges(state.commit(), Lists.transform(state.changes(), Submission::toTreeChange), 7)
                 .commits();
         LandingIntent laterIntent = new LandingIntent(
                 "later", state.commit(), "", 7, List.of(new LandingIntent.Member(new ChangeId("a"), commits.get(0))));
-        new IntentPusher(queue.openMirror())
+        new IntentPusher(queue.openMirror(), queue.options)
                 .finishIntent(laterIntent, state.changes().subList(0, 1));
         queue.runLander();
         queue.assertLanded("a");
@@ -193,7 +195,7 @@ class LandingIntentTest {
     }
 
     private IntentOutcome.Kind pushAsOtherLeader(LandingState state) throws IOException {
-        return new IntentPusher(queue.openMirror())
+        return new IntentPusher(queue.openMirror(), queue.options)
                 .finishIntent(state.intent(), state.changes())
                 .kind();
     }

@@ -1,16 +1,74 @@
 package io.mergeq.core.queue;
 
-import io.mergeq.core.QueueView;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Input for the build executor, opaque to the queue and unreachable from {@link QueueView}.
- *
- * @param type names the executor and the format version of {@code data}, such as {@code simulation/1}
- * @param references changes whose presence on the mainline the executor needs to know
- */
-public record Payload(String type, String data, List<ChangeId> references) {
-    public Payload {
-        references = List.copyOf(references);
+/** Input for the build executor, opaque to the queue and unreachable from a {@code QueueView}. It is text or binary. */
+public final class Payload {
+    private static final byte[] NO_BYTES = {};
+
+    private final String type;
+    private final String data;
+    private final byte[] binaryData;
+    private final List<ChangeId> references;
+
+    public Payload(String type, String data, List<ChangeId> references) {
+        this(type, data, NO_BYTES, references);
+    }
+
+    public Payload(String type, byte[] binaryData, List<ChangeId> references) {
+        this(type, "", binaryData.clone(), references);
+    }
+
+    private Payload(String type, String data, byte[] binaryData, List<ChangeId> references) {
+        this.type = type;
+        this.data = data;
+        this.binaryData = binaryData;
+        this.references = List.copyOf(references);
+    }
+
+    /** Names the executor and the format version of the data, such as {@code simulation/1}. */
+    public String type() {
+        return type;
+    }
+
+    /** Returns the text, which is empty for a binary payload. */
+    public String data() {
+        return data;
+    }
+
+    public byte[] binaryData() {
+        return binaryData.clone();
+    }
+
+    public int getBinaryLength() {
+        return binaryData.length;
+    }
+
+    /** Returns the changes whose presence on the mainline the executor needs to know. */
+    public List<ChangeId> references() {
+        return references;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Payload payload
+                && type.equals(payload.type)
+                && data.equals(payload.data)
+                && Arrays.equals(binaryData, payload.binaryData)
+                && references.equals(payload.references);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * data.hashCode() + Arrays.hashCode(binaryData);
+    }
+
+    @Override
+    public String toString() {
+        return "Payload[type=" + type + ", data=" + data + HexFormat.of().formatHex(binaryData) + ", references="
+                + references + "]";
     }
 }

@@ -1,7 +1,11 @@
 package io.mergeq.git.landing;
 
+import com.google.common.base.Ascii;
+import io.mergeq.config.LandingConfig;
 import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.CommitWriter;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
@@ -21,19 +25,24 @@ final class HookCheck {
     private static final Pattern VARIABLE_WORD = Pattern.compile("\\b([0-9a-fA-F]{4,}|\\w*\\d\\w*)\\b");
 
     private final Mirror mirror;
+    private final CommitWriter writer;
 
-    HookCheck(Mirror mirror) {
+    HookCheck(Mirror mirror, CommitOptions options) {
+        this.writer = new CommitWriter(mirror, options);
         this.mirror = mirror;
     }
 
     /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
     boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
+        if (namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit())) {
+            return false;
+        }
         List<String> tip = mirror.getGit()
                 .runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
                 .splitFields();
         String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
-        String commit = new CommitWriter(mirror)
-                .writeCommit(tip.get(0), List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+        String commit =
+                writer.writeCommit(tip.get(0), List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
         GitResult push = mirror.pushRefs(
                 List.of(
                         "--atomic",
@@ -43,14 +52,30 @@ final class HookCheck {
                 IntentPusher.PUSH_TIMEOUT);
         PushRefusal check = PushRefusal.fromPush(push, branchRef);
         return check.isRejectedByRemote()
-                && !check.namesGeneralCause()
+                && !namesGeneralCause(check, commit + "^!")
                 && !maskVariableWords(check).equals(maskVariableWords(refusal));
+    }
+
+    /** Ignores a phrase that the hook may have quoted from a message, path or line of the commits in {@code range}. */
+    private boolean namesGeneralCause(PushRefusal refusal, String range) throws GitException {
+        Git git = mirror.getGit();
+        for (String phrase : refusal.findGeneralCauses()) {
+            String metadata = git.runCommand("log", "--name-only", "--format=%an <%ae>%n%B", range)
+                    .output();
+            if (!Ascii.toLowerCase(metadata).contains(phrase)
+                    && git.runCommand("log", "-1", "-i", "-G" + phrase, "--format=%H", range)
+                            .output()
+                            .isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Omits the lines about mergeq's own refs, which differ between the two pushes. */
     private static List<String> maskVariableWords(PushRefusal refusal) {
         return refusal.listLines().stream()
-                .filter(line -> !line.contains("refs/mergeq/"))
+                .filter(line -> !line.contains("refs/mergeq/") && !line.contains(LandingConfig.FENCE_BRANCH))
                 .map(line -> VARIABLE_WORD.matcher(line).replaceAll("#"))
                 .distinct()
                 .sorted()

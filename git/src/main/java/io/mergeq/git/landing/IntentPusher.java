@@ -1,7 +1,8 @@
 package io.mergeq.git.landing;
 
-import io.mergeq.core.ledger.BuildRequest;
+import com.google.common.collect.Lists;
 import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitWriter;
 import io.mergeq.git.GitException;
@@ -20,8 +21,10 @@ public final class IntentPusher {
     private static final IntentOutcome LANDED = new IntentOutcome(IntentOutcome.Kind.LANDED, "");
 
     private final Mirror mirror;
+    private final LandingOptions options;
 
-    public IntentPusher(Mirror mirror) {
+    public IntentPusher(Mirror mirror, LandingOptions options) {
+        this.options = options;
         this.mirror = mirror;
     }
 
@@ -30,15 +33,18 @@ public final class IntentPusher {
      *
      * @throws GitException if the outcome is still unknown; the call may be repeated
      */
-    public IntentOutcome finishIntent(LandingIntent intent, List<BuildRequest.TreeChange> changes) throws GitException {
-        RemoteRefs refs = RemoteRefs.readRefs(mirror);
+    public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
+        RemoteRefs refs = readRefs();
         if (!refs.fence().equals(intent.expectedFence()) || !refs.tip().equals(intent.baseCommit())) {
             return abandonIntent(intent, "the remote changed");
         }
         // Another version of git may merge differently.
         if (!mirror.containsCommits(List.of(intent.getTipCommit()))
-                && !new ChangeApplier(mirror)
-                        .applyChanges(intent.baseCommit(), changes, intent.commitTimeS())
+                && !new ChangeApplier(mirror, options.commits())
+                        .applyChanges(
+                                intent.baseCommit(),
+                                Lists.transform(changes, Submission::toTreeChange),
+                                intent.commitTimeS())
                         .tip()
                         .equals(intent.getTipCommit())) {
             return abandonIntent(intent, "its commits could not be reproduced");
@@ -47,27 +53,30 @@ public final class IntentPusher {
                 intent,
                 writeFence(intent, "landed"),
                 List.of(
+                        "--atomic",
                         "--force-with-lease=" + refs.branchRef() + ":" + intent.baseCommit(),
                         intent.getTipCommit() + ":" + refs.branchRef()));
         if (push.exitStatus() == 0) {
             return LANDED;
         }
-        RemoteRefs refsAfterPush = RemoteRefs.readRefs(mirror);
+        RemoteRefs refsAfterPush = readRefs();
         if (!refsAfterPush.equals(refs)) {
             return abandonIntent(intent, "the remote changed");
         }
         PushRefusal refusal = PushRefusal.fromPush(push, refs.branchRef());
         boolean declined = refusal.isDeclinedByHook()
-                && !refusal.namesGeneralCause()
-                && new HookCheck(mirror).isCausedByCommits(intent, refs.branchRef(), refusal);
+                && new HookCheck(mirror, options.commits()).isCausedByCommits(intent, refs.branchRef(), refusal);
         IntentOutcome.Kind kind = declined ? IntentOutcome.Kind.DECLINED : IntentOutcome.Kind.REMOTE_ERROR;
         return fenceIntent(intent, refsAfterPush, new IntentOutcome(kind, refusal.formatMessage()));
     }
 
     /** Abandons {@code intent} unless it has already landed. */
     public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {
-        return fenceIntent(
-                intent, RemoteRefs.readRefs(mirror), new IntentOutcome(IntentOutcome.Kind.ABANDONED, reason));
+        return fenceIntent(intent, readRefs(), new IntentOutcome(IntentOutcome.Kind.ABANDONED, reason));
+    }
+
+    public RemoteRefs readRefs() throws GitException {
+        return RemoteRefs.readRefs(mirror, options.fenceRef());
     }
 
     private IntentOutcome fenceIntent(LandingIntent intent, RemoteRefs refs, IntentOutcome abandonment)
@@ -80,18 +89,18 @@ public final class IntentPusher {
         }
         GitResult push = pushFence(intent, writeFence(intent, "abandoned"), List.of());
         if (push.exitStatus() != 0) {
-            throw new GitException("the push of " + RemoteRefs.FENCE_REF + " failed: "
-                    + PushRefusal.fromPush(push, RemoteRefs.FENCE_REF).formatMessage());
+            throw new GitException("the push of " + options.fenceRef() + " failed: "
+                    + PushRefusal.fromPush(push, options.fenceRef()).formatMessage());
         }
         return abandonment;
     }
 
     private GitResult pushFence(LandingIntent intent, String fence, List<String> mainlineArguments)
             throws GitException {
-        List<String> arguments = new ArrayList<>(List.of("--atomic"));
-        arguments.addAll(mainlineArguments);
-        arguments.add("--force-with-lease=" + RemoteRefs.FENCE_REF + ":" + intent.expectedFence());
-        arguments.add(fence + ":" + RemoteRefs.FENCE_REF);
+        mirror.fetchCommits(listFenceParents(intent));
+        List<String> arguments = new ArrayList<>(mainlineArguments);
+        arguments.add("--force-with-lease=" + options.fenceRef() + ":" + intent.expectedFence());
+        arguments.add(fence + ":" + options.fenceRef());
         return mirror.pushRefs(arguments, PUSH_TIMEOUT);
     }
 
@@ -101,8 +110,19 @@ public final class IntentPusher {
     }
 
     private String writeFence(LandingIntent intent, String outcome, long timeS) throws GitException {
-        String emptyTree = mirror.getGit().runCommand("mktree").getFirstLine();
-        return new CommitWriter(mirror)
-                .writeInternalCommit(emptyTree, List.of(), timeS, "Intent " + intent.id() + " " + outcome + "\n");
+        CommitWriter writer = new CommitWriter(mirror);
+        return writer.writeInternalCommit(
+                writer.writeEmptyTree(),
+                listFenceParents(intent),
+                timeS,
+                "Intent " + intent.id() + " " + outcome + "\n");
+    }
+
+    /** A fence that is a branch only moves forward, because code hosts refuse to force-push a protected branch. */
+    private List<String> listFenceParents(LandingIntent intent) {
+        return options.fenceRef().startsWith("refs/heads/")
+                        && !intent.expectedFence().isEmpty()
+                ? List.of(intent.expectedFence())
+                : List.of();
     }
 }

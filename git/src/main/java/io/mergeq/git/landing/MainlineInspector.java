@@ -10,8 +10,10 @@ import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
@@ -43,6 +45,24 @@ public final class MainlineInspector {
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */
     public Inspection inspectUpdate(String oldCommit, String commit, List<Submission> submissions) throws GitException {
         return new Inspection(oldCommit, commit, submissions);
+    }
+
+    /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
+    public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
+        List<Set<String>> paths = ModifiedPaths.readPaths(mirror.getGit(), tip, commits);
+        int count = 0;
+        while (count < commits.size() && isCovered(changes.get(count), commits.get(count), paths.get(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private boolean isCovered(Submission change, String commit, Set<String> paths) {
+        return change.spec().affectsAllTargets()
+                || paths.isEmpty()
+                || GitChange.fromPayload(change.payload()).pathDigest().equals(ModifiedPaths.computeDigest(paths))
+                || computeMainlineImpact(analyzer.analyzeDiff(commit + "^", commit), List.of()).targets().stream()
+                        .allMatch(change.spec()::listsTarget);
     }
 
     /**
@@ -107,36 +127,45 @@ public final class MainlineInspector {
         }
     }
 
-    /** Returns the commits in {@code range} that name one of {@code changes} in their trailer and hold its diff. */
+    /** Returns the commits in {@code range} that are one of {@code changes}, or name one in their trailer and hold its diff. */
     private List<LandingIntent.Member> findLandedChanges(String range, List<BuildRequest.TreeChange> changes)
             throws GitException {
         Map<ChangeId, BuildRequest.TreeChange> changesById = new HashMap<>();
-        changes.forEach(change -> changesById.put(change.id(), change));
+        Map<String, ChangeId> idsByCommit = new HashMap<>();
+        for (BuildRequest.TreeChange change : changes) {
+            changesById.put(change.id(), change);
+            idsByCommit.put(GitChange.fromPayload(change.payload()).commit(), change.id());
+        }
         List<String> fields = mirror.getGit()
                 .runCommand(
                         "log",
                         "-z",
                         "--reverse",
                         "--max-count=" + MAX_INSPECTED_COMMITS,
-                        "--grep=^" + SquashedMessage.CHANGE_ID_PREFIX,
-                        "--format=%H%x00%B",
+                        "--topo-order",
+                        "--format=%H%x00%(trailers:key=Mergeq-Change-Id)",
                         range)
                 .splitFields();
         List<LandingIntent.Member> landedChanges = new ArrayList<>();
         for (int index = 0; index < fields.size(); index += 2) {
-            BuildRequest.TreeChange change = changesById.get(SquashedMessage.findChangeId(fields.get(index + 1)));
-            if (change != null && findFailure(fields.get(index), change) == FailureReason.EMPTY_DIFF) {
+            String commit = fields.get(index);
+            ChangeId id = idsByCommit.get(commit);
+            BuildRequest.TreeChange change =
+                    changesById.get(id != null ? id : SquashedMessage.findChangeId(fields.get(index + 1)));
+            if (change != null && findFailure(commit, change) == FailureReason.EMPTY_DIFF) {
                 changesById.remove(change.id());
-                landedChanges.add(new LandingIntent.Member(change.id(), fields.get(index)));
+                landedChanges.add(new LandingIntent.Member(change.id(), commit));
             }
         }
         return landedChanges;
     }
 
     private @Nullable FailureReason findFailure(String commit, BuildRequest.TreeChange change) throws GitException {
-        ApplyResult.Failure failure =
-                applier.applyChanges(commit, List.of(change), 0).failure();
-        return failure == null ? null : failure.reason();
+        ApplyResult result = applier.applyChanges(commit, List.of(change), ChangeApplier.TRIAL_TIME_S);
+        if (result.failure() != null) {
+            return FailureReason.MERGE_CONFLICT;
+        }
+        return result.emptyChanges().isEmpty() ? null : FailureReason.EMPTY_DIFF;
     }
 
     /** Returns false if {@code commit} is neither an ancestor of the remote's tip nor available by its id. */

@@ -39,8 +39,14 @@ record PushRefusal(String status, List<String> remoteLines) {
         return isRejectedByRemote() && status.contains("declined");
     }
 
-    boolean namesGeneralCause() {
-        return GENERAL_CAUSE.matcher(formatMessage()).find();
+    /** Returns the phrases of the message that suggest an outage or a blocked branch, in lower case. */
+    List<String> findGeneralCauses() {
+        return GENERAL_CAUSE
+                .matcher(formatMessage())
+                .results()
+                .map(phrase -> Ascii.toLowerCase(phrase.group()))
+                .distinct()
+                .toList();
     }
 
     List<String> listLines() {

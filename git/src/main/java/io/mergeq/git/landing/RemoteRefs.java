@@ -16,10 +16,10 @@ public record RemoteRefs(String branchRef, String tip, String fence) {
 
     private static final String SYMBOLIC_PREFIX = "ref: ";
 
-    public static RemoteRefs readRefs(Mirror mirror) throws GitException {
+    public static RemoteRefs readRefs(Mirror mirror, String fenceRef) throws GitException {
         mirror.repairIfDamaged();
         String output = mirror.getRemoteGit()
-                .runCommand("ls-remote", "--symref", Mirror.REMOTE, "HEAD", FENCE_REF)
+                .runCommand("ls-remote", "--symref", Mirror.REMOTE, "HEAD", fenceRef)
                 .output();
         String branchRef = null;
         Map<String, String> commitsByRef = new HashMap<>();
@@ -35,6 +35,6 @@ public record RemoteRefs(String branchRef, String tip, String fence) {
         if (branchRef == null || tip == null) {
             throw new GitException("the remote has no default branch: its HEAD names no existing branch");
         }
-        return new RemoteRefs(branchRef, tip, commitsByRef.getOrDefault(FENCE_REF, ""));
+        return new RemoteRefs(branchRef, tip, commitsByRef.getOrDefault(fenceRef, ""));
     }
 }

@@ -1,17 +1,21 @@
 package io.mergeq.git.submission;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.base.Strings;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitChange;
+import io.mergeq.git.GitChangeProto;
+import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.TextPayloadCodec;
 import io.mergeq.git.targets.GraphEdit;
+import io.mergeq.git.targets.Target;
 import io.mergeq.git.targets.TargetImpact;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -19,12 +23,9 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The decoded payload of an accepted branch: a {@link GitChange}, followed by one line of JSON. */
+/** The decoded payload of an accepted branch. */
 public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysis) {
-    private static final ObjectMapper MAPPER =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-
-    /** Every submission reads every pending change. Weak keys compare by identity. */
+    /** Weak keys compare by identity. */
     private static final LoadingCache<Submission, AcceptedBranch> DECODED =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(AcceptedBranch::decodeSubmission));
 
@@ -32,13 +33,14 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
      * What submission found out, stored so that no coordinator has to compute it again.
      *
      * @param ownCommits the commits that are neither on the mainline nor in an earlier change
-     * @param pin the ref on the remote that keeps the commits reachable; null if the change failed at submission
+     * @param pin the ref on the remote that keeps the commits reachable; null if the change needs none
      */
     public record Analysis(
             List<String> ownCommits,
             @Nullable String pin,
             @Nullable String allTargetsReason,
-            GraphEdit graphEdit) {}
+            GraphEdit graphEdit,
+            @Nullable PullRequestOrigin pullRequest) {}
 
     public static AcceptedBranch fromSubmission(Submission submission) {
         return DECODED.getUnchecked(submission);
@@ -63,25 +65,45 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
         return spec.id();
     }
 
-    public Payload toPayload() {
-        return new Payload(
-                GitChange.PAYLOAD_TYPE, change.toPayload().data() + "\n" + MAPPER.valueToTree(analysis), List.of());
+    /** Encodes this change in the form that every coordinator reads under {@code rulesVersion}. */
+    public Payload toPayload(int rulesVersion) {
+        GitChangeProto.Analysis.Builder builder = GitChangeProto.Analysis.newBuilder()
+                .addAllOwnCommits(analysis.ownCommits())
+                .setPin(Strings.nullToEmpty(analysis.pin()))
+                .setAllTargetsReason(Strings.nullToEmpty(analysis.allTargetsReason()))
+                .addAllEditedTargets(analysis.graphEdit().editedTargets())
+                .setGraphUnknown(analysis.graphEdit().unknown());
+        for (Target target : analysis.graphEdit().newInputs()) {
+            builder.addNewInputsBuilder()
+                    .setName(target.name())
+                    .addAllPaths(target.paths())
+                    .addAllDependencies(target.dependencies());
+        }
+        if (analysis.pullRequest() != null) {
+            builder.setPullRequest(analysis.pullRequest().toProto());
+        }
+        GitChangeProto.GitChange message = change.toProto().setAnalysis(builder).build();
+        return rulesVersion < RulesVersion.V2
+                ? TextPayloadCodec.encodeChange(message)
+                : GitChange.createPayload(message);
     }
 
     private static AcceptedBranch decodeSubmission(Submission submission) {
-        GitChange change = GitChange.fromPayload(submission.payload());
-        String json =
-                submission.payload().data().substring(change.toPayload().data().length());
-        try {
-            return new AcceptedBranch(
-                    submission.spec(),
-                    change,
-                    json.isEmpty()
-                            ? new Analysis(List.of(change.commit()), null, null, GraphEdit.NONE)
-                            : MAPPER.readValue(json, Analysis.class));
-        } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(
-                    "the payload of change " + submission.spec().id() + " is invalid", e);
-        }
+        GitChangeProto.GitChange message = GitChange.parsePayload(submission.payload());
+        GitChangeProto.Analysis analysis = message.getAnalysis();
+        List<Target> newInputs = Lists.transform(
+                analysis.getNewInputsList(),
+                target -> new Target(target.getName(), target.getPathsList(), target.getDependenciesList()));
+        return new AcceptedBranch(
+                submission.spec(),
+                GitChange.fromProto(message),
+                new Analysis(
+                        message.hasAnalysis()
+                                ? List.copyOf(analysis.getOwnCommitsList())
+                                : List.of(message.getCommit()),
+                        Strings.emptyToNull(analysis.getPin()),
+                        Strings.emptyToNull(analysis.getAllTargetsReason()),
+                        new GraphEdit(analysis.getEditedTargetsList(), newInputs, analysis.getGraphUnknown()),
+                        analysis.hasPullRequest() ? PullRequestOrigin.fromProto(analysis.getPullRequest()) : null));
     }
 }

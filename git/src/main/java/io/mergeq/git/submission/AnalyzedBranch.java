@@ -1,9 +1,10 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.TargetImpact;
@@ -11,9 +12,9 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A branch that is ready to be accepted. It has either a {@code failure}, or a {@code diff} and a {@code pin}. */
+/** A branch that is ready to be accepted. It has either a {@code failure}, or a {@code diff}. */
 record AnalyzedBranch(
-        ChangeId id,
+        BranchRequest request,
         FetchedBranch branch,
         BranchStack stack,
         @Nullable DiffAnalysis diff,
@@ -23,8 +24,9 @@ record AnalyzedBranch(
     private static final int MAX_TITLE_CODE_POINTS = 500;
 
     static AnalyzedBranch forFailure(
-            ChangeId id, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
-        return new AnalyzedBranch(id, branch, stack, null, null, new Verdict.Failed(reason, message, null, null, null));
+            BranchRequest request, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
+        return new AnalyzedBranch(
+                request, branch, stack, null, null, new Verdict.Failed(reason, message, null, null, null));
     }
 
     /** Returns the change to accept after {@code earlierChanges}, the changes that the fetched mainline lacks. */
@@ -42,17 +44,21 @@ record AnalyzedBranch(
                 .filter(commit -> commit.parents().size() == 1)
                 .findFirst()
                 .orElse(branch.tip());
+        PullRequestOrigin origin = request.pullRequest();
+        String subject = origin == null ? "" : origin.formatSubject();
         ChangeSpec spec = new ChangeSpec(
-                id,
+                request.id(),
                 truncateText(first.author(), MAX_AUTHOR_CODE_POINTS),
-                truncateText(first.subject(), MAX_TITLE_CODE_POINTS),
+                truncateText(origin == null ? first.subject() : subject, MAX_TITLE_CODE_POINTS),
                 impact.targets(),
                 diff == null ? 0 : diff.getChangedLineCount(),
                 stack.findParentId());
         List<String> ownCommits =
                 stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
+        GitChange change = stack.change()
+                .withSubmission(diff == null ? "" : diff.computePathDigest(), request.submitter(), subject);
         return new AcceptedBranch(
-                spec, stack.change(), new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit()));
+                spec, change, new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit(), origin));
     }
 
     private static String truncateText(String text, int maxCodePoints) {

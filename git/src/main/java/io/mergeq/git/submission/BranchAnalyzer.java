@@ -32,34 +32,36 @@ final class BranchAnalyzer {
      * @param mainlineChanges changes that are on the fetched mainline, although the queue may not have recorded that yet
      */
     AnalyzedBranch analyzeBranch(
-            ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges, long expiresAtMs)
+            BranchRequest request,
+            FetchedBranch branch,
+            BranchStack stack,
+            Set<ChangeId> mainlineChanges,
+            long expiresAtMs)
             throws GitException {
-        if (stack.ownCommits().isEmpty()) {
-            return AnalyzedBranch.forFailure(id, branch, stack, FailureReason.EMPTY_DIFF, describeEmptyBranch(stack));
-        }
-        ApplyResult result = applyStack(id, branch, stack, mainlineChanges);
+        ApplyResult result = applyStack(request.id(), branch, stack, mainlineChanges);
         ApplyResult.Failure failure = result.failure();
-        if (failure != null && failure.change().equals(id)) {
-            return AnalyzedBranch.forFailure(id, branch, stack, failure.reason(), failure.message());
-        }
         if (failure != null) {
+            String prefix = failure.change().equals(request.id())
+                    ? ""
+                    : "stack ancestor " + failure.change() + " does not apply to the mainline: ";
             return AnalyzedBranch.forFailure(
-                    id,
-                    branch,
-                    stack,
-                    failure.reason(),
-                    "stack ancestor " + failure.change() + " does not apply to the mainline: " + failure.message());
+                    request, branch, stack, FailureReason.MERGE_CONFLICT, prefix + failure.message());
         }
-        GitTask<String> pin = GitTask.startTask(() -> pins.createPin(branch, expiresAtMs));
+        if (result.emptyChanges().contains(request.id())) {
+            String message = stack.ownCommits().isEmpty() ? describeEmptyBranch(stack) : ApplyResult.EMPTY_DIFF_MESSAGE;
+            return AnalyzedBranch.forFailure(request, branch, stack, FailureReason.EMPTY_DIFF, message);
+        }
+        GitTask<String> pin =
+                request.pullRequest() == null ? GitTask.startTask(() -> pins.createPin(branch, expiresAtMs)) : null;
         DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
-        return new AnalyzedBranch(id, branch, stack, diff, pin.run(), null);
+        return new AnalyzedBranch(request, branch, stack, diff, pin == null ? null : pin.run(), null);
     }
 
     /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */
     boolean canMerge(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
             throws GitException {
-        return !stack.ownCommits().isEmpty()
-                && applyStack(id, branch, stack, mainlineChanges).failure() == null;
+        ApplyResult result = applyStack(id, branch, stack, mainlineChanges);
+        return result.failure() == null && !result.emptyChanges().contains(id);
     }
 
     private ApplyResult applyStack(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
@@ -69,7 +71,7 @@ final class BranchAnalyzer {
                 .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
                 .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
         changes.add(createTreeChange(id, stack.change()));
-        return applier.applyFetchedChanges(branch.mainlineCommit(), changes, 0);
+        return applier.applyFetchedChanges(branch.mainlineCommit(), changes, ChangeApplier.TRIAL_TIME_S);
     }
 
     private static String describeEmptyBranch(BranchStack stack) {

@@ -5,6 +5,7 @@ import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Fetches a branch and the mainline in one command. Thread-safe. */
 final class BranchFetcher {
@@ -29,8 +30,27 @@ final class BranchFetcher {
                 : ref;
     }
 
+    /** Returns the commit of the branch {@code name} on the remote, without fetching it. */
+    Optional<String> findRemoteCommit(String name) throws GitException {
+        String fullName = expandName(name);
+        // The JVM's locale may not encode the name, so the pattern has a wildcard for the other characters.
+        String pattern = fullName.replaceAll("\\P{ASCII}+", "*") + "*";
+        // The commit of an annotated tag follows the tag.
+        return mirror.getRemoteGit()
+                .runCommand("ls-remote", Mirror.REMOTE, pattern)
+                .output()
+                .lines()
+                .filter(line -> line.endsWith("\t" + fullName) || line.endsWith("\t" + fullName + "^{}"))
+                .reduce((first, second) -> second)
+                .map(line -> line.substring(0, line.indexOf('\t')));
+    }
+
+    private static String expandName(String name) {
+        return name.startsWith("refs/") ? name : BRANCH_PREFIX + name;
+    }
+
     Tips fetchTips(String name) throws GitException, InvalidBranchException {
-        String fullName = name.startsWith("refs/") ? name : BRANCH_PREFIX + name;
+        String fullName = expandName(name);
         int index = acquireRefIndex();
         try {
             String branchRef = INCOMING_PREFIX + index + "-branch";

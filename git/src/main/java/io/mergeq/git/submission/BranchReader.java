@@ -61,6 +61,22 @@ final class BranchReader {
                 .toList();
     }
 
+    /** Refuses {@code branch} if one of its commits could pass for a commit that mergeq has landed. */
+    void requireNoReservedTrailer(FetchedBranch branch) throws GitException {
+        String commit = git.runCommand(
+                        "rev-list",
+                        "-1",
+                        "-i",
+                        "-E",
+                        "--grep=" + SquashedMessage.RESERVED_TRAILER_REGEX,
+                        branch.mainlineCommit() + ".." + branch.tip().id())
+                .getFirstLine();
+        if (!commit.isEmpty()) {
+            throw new InvalidBranchException(
+                    branch.name(), "has a Mergeq- trailer in the message of commit " + commit + "; remove that line");
+        }
+    }
+
     /** Returns where the branch first left the mainline. That precedes its merge base if it has merged the mainline since. */
     String findForkPoint(FetchedBranch branch) throws GitException {
         Set<String> commitIds = branch.collectCommitIds();

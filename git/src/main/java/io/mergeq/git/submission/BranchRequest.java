@@ -2,15 +2,40 @@ package io.mergeq.git.submission;
 
 import com.google.common.hash.Hashing;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.PullRequestOrigin;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
-/** A user's request to land {@code ref}, which is a valid ref name. */
-public record BranchRequest(ChangeId id, String ref, String submitter, boolean administrator) {
+/**
+ * A user's request to land {@code ref}, which is a valid ref name.
+ *
+ * @param expectedCommit the commit that {@code ref} must name, or null for any
+ * @param pullRequest the pull request whose head is {@code ref}, or null. The code host keeps its commits, so it gets no pin
+ */
+public record BranchRequest(
+        ChangeId id,
+        String ref,
+        String submitter,
+        boolean administrator,
+        @Nullable String expectedCommit,
+        @Nullable PullRequestOrigin pullRequest) {
     public BranchRequest {
         ref = BranchFetcher.normalizeRef(ref);
     }
 
-    /** Hashes the name and not the commit, so that a retry is recognized after the ref has moved. Digests are stored. */
+    public BranchRequest(ChangeId id, String ref, String submitter, boolean administrator) {
+        this(id, ref, submitter, administrator, null, null);
+    }
+
+    public BranchRequest withExpectedCommit(@Nullable String commit) {
+        return new BranchRequest(id, ref, submitter, administrator, commit, pullRequest);
+    }
+
+    public BranchRequest withPullRequest(PullRequestOrigin origin, String commit) {
+        return new BranchRequest(id, ref, submitter, administrator, commit, origin);
+    }
+
+    /** Hashes the name and not the commit, so that a retry is recognized after the ref is deleted. Digests are stored. */
     String computeDigest() {
         return Hashing.sha256().hashString("ref " + ref, StandardCharsets.UTF_8).toString();
     }

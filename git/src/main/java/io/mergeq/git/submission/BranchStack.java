@@ -66,11 +66,16 @@ record BranchStack(
         // Once the branch has merged a squashed commit, the merge base holds a later version of that change's content.
         Set<String> baseIds =
                 collectOwnCommits(related.stream().filter(other -> !landed.isMergedIntoBranch(other.getId())));
+        List<String> baseCommits = findTips(branch, branch.mergeBases(), baseIds);
         GitChange change = new GitChange(
                 branch.name(),
                 branch.tip().id(),
-                findTips(branch, branch.mergeBases(), baseIds),
-                findTips(branch, List.of(), Sets.difference(inheritedIds, baseIds)));
+                baseCommits,
+                findTips(branch, List.of(), Sets.difference(inheritedIds, baseIds)),
+                landed.findSquashedBases(baseCommits, commitIds),
+                "",
+                "",
+                "");
         return new BranchStack(
                 previous,
                 ancestors,

@@ -3,13 +3,18 @@ package io.mergeq.git.submission;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CommitOptions;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.AtomicPushCheck;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.time.Clock;
@@ -42,6 +47,8 @@ public final class BranchSubmitter {
     private final BranchReader reader;
     private final BranchAnalyzer analyzer;
     private final MainlineChangeIds mainlineIds;
+    private final AtomicPushCheck atomicPushes;
+    private final CommitOptions commitOptions;
     private final int maxTargetCount;
     private final long pinLifetimeMs;
     private final Clock clock;
@@ -55,6 +62,7 @@ public final class BranchSubmitter {
             Mirror mirror,
             TargetAnalyzer targets,
             SubmissionQueue queue,
+            CommitOptions commitOptions,
             int maxTargetCount,
             Duration targetTimeout,
             Clock clock) {
@@ -65,6 +73,8 @@ public final class BranchSubmitter {
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
         this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_COMMIT_COUNT);
+        this.atomicPushes = new AtomicPushCheck(mirror);
+        this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
         // Each of two graphs may wait for the checkout and then run the target command.
         this.pinLifetimeMs =
@@ -82,9 +92,9 @@ public final class BranchSubmitter {
         BranchStack stack =
                 BranchStack.computeStack(branch, List.of(), new LandedChanges(reader, queue, branch, mainlineCommit));
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
-        analyzer.analyzeBranch(ChangeId.MAINLINE, branch, stack, Set.of(), 0)
+        analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, Set.of(), 0)
                 .createChange(List.of(), maxTargetCount)
-                .toPayload();
+                .toPayload(RulesVersion.V2);
     }
 
     /**
@@ -93,15 +103,14 @@ public final class BranchSubmitter {
      * @throws IOException if the repository is unavailable; the request may be repeated
      */
     public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
+        if (request.pullRequest() != null && queue.readRulesVersion() < RulesVersion.V2) {
+            throw new IOException("pull requests can be submitted once every coordinator is upgraded");
+        }
         for (int count = 0; count < MAX_ANALYSES; count++) {
             UndecidedChanges state = awaitRecordedMainline();
             Optional<Submission> existing = findSubmission(request.id(), state);
             if (existing.isPresent()) {
-                return existing.get().contentDigest().equals(request.computeDigest())
-                        ? new SubmissionResult.Accepted(request.id())
-                        : new SubmissionResult.Rejected(new Rejection(
-                                Rejection.Reason.CONFLICTING_CONTENT,
-                                "id " + request.id() + " was already submitted with a different ref"));
+                return answerRetry(request, existing.get());
             }
             Optional<SubmissionResult> result = analyzeAndCommit(request, state);
             if (result.isPresent()) {
@@ -111,6 +120,25 @@ public final class BranchSubmitter {
         return new SubmissionResult.Rejected(new Rejection(
                 Rejection.Reason.STALE_ANALYSIS,
                 "the mainline or the queue changed during each of " + MAX_ANALYSES + " analyses"));
+    }
+
+    /** Acknowledges {@code request} only if it names the branch and the commit of {@code existing}, which has its id. */
+    private SubmissionResult answerRetry(BranchRequest request, Submission existing) throws GitException {
+        if (!existing.contentDigest().equals(request.computeDigest())) {
+            return rejectContent("id " + request.id() + " was already submitted with a different ref");
+        }
+        String acceptedCommit = GitChange.fromPayload(existing.payload()).commit();
+        String commit = request.expectedCommit() != null
+                ? request.expectedCommit()
+                : fetcher.findRemoteCommit(request.ref()).orElse(acceptedCommit);
+        return commit.equals(acceptedCommit)
+                ? new SubmissionResult.Accepted(request.id())
+                : rejectContent("id " + request.id() + " was already submitted with commit " + acceptedCommit
+                        + ", but branch " + request.ref() + " is now at " + commit + "; submit it with a new id");
+    }
+
+    private static SubmissionResult rejectContent(String message) {
+        return new SubmissionResult.Rejected(new Rejection(Rejection.Reason.CONFLICTING_CONTENT, message));
     }
 
     /** Reads the queue. A new cluster has no mainline until the leader has cloned the remote. */
@@ -143,7 +171,16 @@ public final class BranchSubmitter {
             mirror.fetchCommits(List.of(queueMainline));
             mirrorCloned = true;
         }
+        atomicPushes.requireSupport();
         FetchedBranch branch = reader.readBranch(request.ref(), fetcher.fetchTips(request.ref()));
+        if (request.expectedCommit() != null
+                && !request.expectedCommit().equals(branch.tip().id())) {
+            return Optional.of(rejectContent("branch " + request.ref() + " is at "
+                    + branch.tip().id() + ", not at expected_commit " + request.expectedCommit()));
+        }
+        if (commitOptions.mergesCommits()) {
+            reader.requireNoReservedTrailer(branch);
+        }
         LandedChanges landed = new LandedChanges(reader, queue, branch, queueMainline);
         BranchStack stack =
                 BranchStack.computeStack(branch, AcceptedBranch.fromSubmissions(state.submissions()), landed);
@@ -154,20 +191,18 @@ public final class BranchSubmitter {
         mirror.fetchCommits(stack.ancestors().stream()
                 .map(ancestor -> ancestor.change().commit())
                 .toList());
-        if (mainlineIds.containsId(branch.mainlineCommit(), request.id())
+        if (request.pullRequest() == null
+                && mainlineIds.containsId(branch.mainlineCommit(), request.id())
                 && analyzer.canMerge(request.id(), branch, stack, landed.getFetchedIds())) {
             // A concurrent attempt of this request may have landed since state was read.
             return findSubmission(request.id(), queue.readUndecidedChanges()).isPresent()
                     ? Optional.empty()
-                    : Optional.of(new SubmissionResult.Rejected(new Rejection(
-                            Rejection.Reason.CONFLICTING_CONTENT,
-                            "a change with id " + request.id() + " is already on the mainline; submit branch "
-                                    + request.ref() + " with a new id")));
+                    : Optional.of(rejectContent("a change with id " + request.id()
+                            + " is already on the mainline; submit branch " + request.ref() + " with a new id"));
         }
         // The queue's time does not advance while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
-        AnalyzedBranch analyzed =
-                analyzer.analyzeBranch(request.id(), branch, stack, landed.getFetchedIds(), expiresAtMs);
+        AnalyzedBranch analyzed = analyzer.analyzeBranch(request, branch, stack, landed.getFetchedIds(), expiresAtMs);
         commitLock.lock();
         try {
             return commitChange(request, analyzed, landed, expiresAtMs);
@@ -192,8 +227,11 @@ public final class BranchSubmitter {
                             .filter(other -> !other.getId().equals(previousId))
                             .toList(),
                     maxTargetCount);
-            Submission submission =
-                    new Submission(change.spec(), change.toPayload(), request.submitter(), request.computeDigest());
+            Submission submission = new Submission(
+                    change.spec(),
+                    change.toPayload(queue.readRulesVersion()),
+                    request.submitter(),
+                    request.computeDigest());
             Optional<Rejection> rejection = queue.executeCommand(new Command.SubmitBranch(new BranchSubmission(
                     submission,
                     state.nextSequence(),

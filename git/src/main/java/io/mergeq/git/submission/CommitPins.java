@@ -44,10 +44,10 @@ public final class CommitPins {
     String createPin(FetchedBranch branch, long expiresAtMs) throws GitException {
         String name = PREFIX + expiresAtMs + "-" + UUID.randomUUID();
         GitResult push = mirror.pushRefs(List.of(branch.tip().id() + ":" + name), PUSH_TIMEOUT);
-        if (push.output().contains("hook declined")) {
+        if (push.output().contains("declined")) {
             throw new InvalidBranchException(
                     branch.name(),
-                    "could not be pinned, because a hook of the repository declined " + name + ": "
+                    "could not be pinned, because a hook or rule of the repository declined " + name + ": "
                             + push.errorOutput().strip());
         }
         if (push.exitStatus() != 0) {

@@ -2,9 +2,15 @@ package io.mergeq.git.submission;
 
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -62,6 +68,28 @@ final class LandedChanges {
     /** Returns a superset of the landed changes whose commits the branch contains. */
     List<AcceptedBranch> listRelatedChanges() {
         return Stream.concat(fetchedIds.stream().flatMap(id -> findLandedChange(id).stream()), laterChanges.stream())
+                .toList();
+    }
+
+    /** Returns the elements of {@code baseCommits} that belong to a landed change with one of {@code branchCommits}. */
+    List<GitChange.SquashedBase> findSquashedBases(List<String> baseCommits, Set<String> branchCommits) {
+        Set<String> landedCommits = new HashSet<>();
+        List<Verdict.Landed> landings = new ArrayList<>();
+        for (AcceptedBranch change : listRelatedChanges()) {
+            if (!Collections.disjoint(branchCommits, change.analysis().ownCommits())) {
+                landedCommits.addAll(change.analysis().ownCommits());
+                landings.add((Verdict.Landed) Objects.requireNonNull(queue.findFinalChange(change.getId()))
+                        .outcome()
+                        .verdict());
+            }
+        }
+        return landings.stream()
+                .min(Comparator.comparingLong(Verdict.Landed::mainlineIndex))
+                .map(Verdict.Landed::commit)
+                .stream()
+                .flatMap(landing -> baseCommits.stream()
+                        .filter(landedCommits::contains)
+                        .map(commit -> new GitChange.SquashedBase(commit, landing)))
                 .toList();
     }
 

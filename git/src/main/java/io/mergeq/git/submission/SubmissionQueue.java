@@ -25,5 +25,7 @@ public interface SubmissionQueue {
     /** Finds a recent intent that ends with {@code tipCommit}. It may miss one that precedes the latest direct push. */
     Optional<LandingIntent> findIntent(String tipCommit);
 
+    int readRulesVersion();
+
     Optional<Rejection> executeCommand(Command command);
 }

@@ -4,7 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.config.Values;
 import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ShellScript;
 import io.mergeq.sandbox.RepeatedCommand;
 import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
@@ -30,11 +32,13 @@ final class CommandGraphSource implements GraphSource {
     private final Cache<String, TargetGraph> graphsByTree =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_GRAPHS).build();
 
-    CommandGraphSource(Mirror mirror, Sandbox sandbox, Path directory, String command, Duration timeout) {
+    CommandGraphSource(Mirror mirror, Sandbox sandbox, Path directory, String command, Duration timeout)
+            throws GitException {
         this.git = mirror.getGit();
         this.timeout = timeout;
         Path checkoutDirectory = directory.resolve("checkout");
-        this.command = new RepeatedCommand(sandbox, checkoutDirectory, command, MAX_OUTPUT_BYTES + 1);
+        this.command = new RepeatedCommand(
+                sandbox, checkoutDirectory, ShellScript.createScript(command), MAX_OUTPUT_BYTES + 1);
         this.checkout = new TreeCheckout(mirror, sandbox, checkoutDirectory, directory.resolve("index"));
     }
 
@@ -65,7 +69,7 @@ final class CommandGraphSource implements GraphSource {
             TargetGraph graph = graphsByTree.getIfPresent(tree);
             if (graph == null) {
                 checkout.checkOutTree(tree);
-                graph = GraphParser.parseGraph(getName(), runCommand());
+                graph = GraphParser.parseGraph(getName(), runCommand(), new TreePaths(git, tree));
                 graphsByTree.put(tree, graph);
             }
             return graph;

@@ -1,6 +1,8 @@
 package io.mergeq.git.targets;
 
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -18,22 +20,25 @@ public final class DiffAnalysis {
     private final TreeDiff diff;
     private final TargetGraph before;
     private final TargetGraph after;
+    private final List<TargetGraph> linkedInputs;
     private final String sourceName;
     private final @Nullable String failure;
     private final List<String> redefinedTargets;
     private final List<Target> newInputs;
 
     /** Creates an analysis. {@code failure} says why the graphs could not be loaded. */
-    DiffAnalysis(TreeDiff diff, TargetGraph before, TargetGraph after, String sourceName, @Nullable String failure) {
+    DiffAnalysis(TreeDiff diff, TreeGraph oldGraph, TreeGraph newGraph, String sourceName, @Nullable String failure) {
         this.diff = diff;
-        this.before = before;
-        this.after = after;
+        this.before = oldGraph.declared();
+        this.after = newGraph.declared();
+        this.linkedInputs = List.of(oldGraph.linkedInputs(), newGraph.linkedInputs());
         this.sourceName = sourceName;
         this.failure = failure;
         List<Target> definitions = new ArrayList<>(after.findDifferentTargets(before));
         redefinedTargets = Stream.concat(definitions.stream(), before.findDifferentTargets(after).stream())
                 .map(Target::name)
                 .toList();
+        definitions.addAll(newGraph.linkedInputs().findDifferentTargets(oldGraph.linkedInputs()));
         // Git applies another change's edit of the old path to the new path.
         diff.oldPathsByNewPath()
                 .forEach((newPath, oldPath) -> after.findOwners(newPath)
@@ -44,6 +49,10 @@ public final class DiffAnalysis {
                 .map(before::findNewInputs)
                 .filter(target -> target.countInputs() > 0)
                 .toList();
+    }
+
+    public String computePathDigest() {
+        return ModifiedPaths.computeDigest(diff.paths());
     }
 
     public int getChangedLineCount() {
@@ -75,9 +84,11 @@ public final class DiffAnalysis {
         if (before.isEmpty() || after.isEmpty()) {
             return Optional.of((before.isEmpty() ? "the mainline has no " : "it deletes ") + sourceName);
         }
+        // Any target may read an existing file without an owner, even if this diff gives it one.
         return diff.paths().stream()
                 .filter(path -> before.findOwners(path).isEmpty()
-                        && after.findOwners(path).isEmpty())
+                        && (!diff.addedPaths().contains(path)
+                                || after.findOwners(path).isEmpty()))
                 .findFirst()
                 .map(path -> "no target in " + sourceName + " has the path '" + path + "'")
                 .or(() -> pendingImpacts.entrySet().stream()
@@ -90,12 +101,16 @@ public final class DiffAnalysis {
         TargetGraph pendingInputs = new TargetGraph(pendingImpacts.stream()
                 .flatMap(impact -> impact.edit().newInputs().stream())
                 .toList());
-        GraphUnion union = new GraphUnion(Stream.of(before, after, new TargetGraph(newInputs), pendingInputs)
+        GraphUnion union = new GraphUnion(Stream.concat(
+                        Stream.of(before, after, new TargetGraph(newInputs), pendingInputs), linkedInputs.stream())
                 .distinct()
                 .toList());
         Set<String> edited = union.findOwners(diff.paths());
         edited.addAll(redefinedTargets);
         Set<String> targets = union.findTransitiveDependents(edited);
+        if (targets.contains(ChangeSpec.ALL_TARGETS)) {
+            return createGlobalImpact("it affects the destination of a symbolic link that no target has");
+        }
         Set<String> inputs = union.findTransitiveDependencies(targets);
         for (TargetImpact pending : pendingImpacts) {
             pending.edit().editedTargets().stream()

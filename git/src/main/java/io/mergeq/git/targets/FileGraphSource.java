@@ -22,11 +22,11 @@ final class FileGraphSource implements GraphSource {
     public TargetGraph loadGraph(String commit) throws GitException {
         String blob = git.runCommand("ls-tree", "--object-only", commit, "--", getName())
                 .getFirstLine();
-        return blob.isEmpty() ? TargetGraph.EMPTY : loadBlob(blob);
+        return blob.isEmpty() ? TargetGraph.EMPTY : loadBlob(blob, commit);
     }
 
     /** Parses one file at a time, which bounds memory and lets concurrent submissions share the result. */
-    private synchronized TargetGraph loadBlob(String blob) throws GitException {
+    private synchronized TargetGraph loadBlob(String blob, String commit) throws GitException {
         TargetGraph graph = graphsByBlob.getIfPresent(blob);
         if (graph == null) {
             GraphParser.checkSize(
@@ -34,7 +34,7 @@ final class FileGraphSource implements GraphSource {
                     Long.parseLong(git.runCommand("cat-file", "-s", blob).getFirstLine()),
                     MAX_FILE_BYTES);
             graph = GraphParser.parseGraph(
-                    getName(), git.runCommand("cat-file", "blob", blob).output());
+                    getName(), git.runCommand("cat-file", "blob", blob).output(), new TreePaths(git, commit));
             graphsByBlob.put(blob, graph);
         }
         return graph;

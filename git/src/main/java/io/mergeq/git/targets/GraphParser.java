@@ -17,6 +17,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,6 +29,9 @@ final class GraphParser {
     private static final int MAX_PATH_LENGTH = 4_096;
     private static final String FORMAT = "mergeq-targets/1";
     private static final int MAX_NAME_LENGTH = 1_000;
+
+    /** Finds the syntax of a pattern, a list, a variable or a Windows path. Names of real files can contain it too. */
+    private static final Pattern PATTERN_SYNTAX = Pattern.compile("[\\\\{\\[?,;|$]|^[!~^\\s]|\\s$");
 
     /** Reads an absent or null field as an empty one, and refuses a null element. */
     private static final ObjectReader JSON_READER = JsonMapper.builder()
@@ -48,16 +54,21 @@ final class GraphParser {
         }
     }
 
-    /** Throws a {@link ConfigException} with {@code sourceName}, the line and the field if {@code text} is invalid. */
-    static TargetGraph parseGraph(String sourceName, String text) {
-        return new TargetGraph(tryParseJson(text).orElseGet(() -> parseYaml(sourceName, text)));
+    /**
+     * Throws a {@link ConfigException} with {@code sourceName}, the line and the field if {@code text} is invalid.
+     *
+     * @param pathExists whether the tree has a path; it is asked only about paths that resemble patterns
+     */
+    static TargetGraph parseGraph(String sourceName, String text, Predicate<String> pathExists) {
+        Function<String, String> pathParser = path -> requireLiteralPath(parsePath(path), pathExists);
+        return new TargetGraph(tryParseJson(text, pathParser).orElseGet(() -> parseYaml(sourceName, text, pathParser)));
     }
 
     /**
      * Reads a valid graph in JSON, which is a subset of YAML that can be parsed several times faster. For any other
      * {@code text} it returns empty, and the YAML parser finds the line of an error.
      */
-    private static Optional<List<Target>> tryParseJson(String text) {
+    private static Optional<List<Target>> tryParseJson(String text, Function<String, String> pathParser) {
         try {
             JsonGraph graph = text.startsWith("{") ? JSON_READER.readValue(text) : null;
             if (graph == null || !graph.format().equals(FORMAT)) {
@@ -66,7 +77,7 @@ final class GraphParser {
             List<Target> targets = graph.targets().stream()
                     .map(target -> new Target(
                             parseName(target.name()),
-                            Lists.transform(target.paths(), GraphParser::parsePath),
+                            Lists.transform(target.paths(), pathParser::apply),
                             target.dependencies()))
                     .toList();
             Set<String> names = targets.stream().map(Target::name).collect(Collectors.toSet());
@@ -84,10 +95,11 @@ final class GraphParser {
         return targets.stream().mapToLong(Target::countInputs).sum();
     }
 
-    private static List<Target> parseYaml(String sourceName, String text) {
+    private static List<Target> parseYaml(String sourceName, String text, Function<String, String> pathParser) {
         return YamlSection.readText(sourceName, text, FORMAT, root -> {
             Map<String, YamlSection> sectionsByName = new HashMap<>();
-            List<Target> targets = root.requireSections("targets", section -> readTarget(section, sectionsByName));
+            List<Target> targets =
+                    root.requireSections("targets", section -> readTarget(section, sectionsByName, pathParser));
             if (countInputs(targets) > MAX_INPUT_COUNT) {
                 throw root.createFieldError(
                         "targets", "must have at most " + MAX_INPUT_COUNT + " paths and dependencies");
@@ -104,15 +116,14 @@ final class GraphParser {
         });
     }
 
-    private static Target readTarget(YamlSection section, Map<String, YamlSection> sectionsByName) {
+    private static Target readTarget(
+            YamlSection section, Map<String, YamlSection> sectionsByName, Function<String, String> pathParser) {
         String name = section.requireValue("name", GraphParser::parseName);
         if (sectionsByName.put(name, section) != null) {
             throw section.createFieldError("name", "'" + name + "' is defined more than once");
         }
         return new Target(
-                name,
-                section.findList("paths", GraphParser::parsePath),
-                section.findList("dependencies", GraphParser::parseName));
+                name, section.findList("paths", pathParser), section.findList("dependencies", GraphParser::parseName));
     }
 
     private static String parseName(String text) {
@@ -124,6 +135,14 @@ final class GraphParser {
                     "must be 1 to " + MAX_NAME_LENGTH + " printable characters, and not '*', but was '" + text + "'");
         }
         return text;
+    }
+
+    private static String requireLiteralPath(String path, Predicate<String> pathExists) {
+        if (PATTERN_SYNTAX.matcher(path).find() && !pathExists.test(path)) {
+            throw new IllegalArgumentException(
+                    "'" + path + "' matches no file or directory; list each path literally, with '/' as the separator");
+        }
+        return path;
     }
 
     private static String parsePath(String text) {

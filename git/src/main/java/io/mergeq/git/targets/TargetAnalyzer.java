@@ -3,6 +3,7 @@ package io.mergeq.git.targets;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
@@ -18,14 +19,16 @@ public final class TargetAnalyzer {
 
     private final Git git;
     private final GraphSource source;
+    private final SymlinkReader symlinks;
 
     private TargetAnalyzer(Git git, GraphSource source) {
         this.git = git;
         this.source = source;
+        this.symlinks = new SymlinkReader(git);
     }
 
     /** Creates the only analyzer of {@code mirror}. A target command runs in a directory beside the mirror's. */
-    public static TargetAnalyzer create(Mirror mirror, RepositoryConfig config) {
+    public static TargetAnalyzer create(Mirror mirror, RepositoryConfig config) throws GitException {
         Git git = mirror.getGit();
         if (config.targetCommand().isEmpty()) {
             return new TargetAnalyzer(git, new FileGraphSource(git));
@@ -43,12 +46,18 @@ public final class TargetAnalyzer {
         TreeDiff diff = TreeDiff.EMPTY;
         try {
             diff = TreeDiff.readDiff(git, oldCommit, newCommit);
-            return new DiffAnalysis(
-                    diff, source.loadGraph(oldCommit), source.loadGraph(newCommit), source.getName(), null);
+            return new DiffAnalysis(diff, loadGraph(oldCommit), loadGraph(newCommit), source.getName(), null);
         } catch (IOException | ConfigException e) {
             LOG.warn("Target analysis of {}..{} failed: {}", oldCommit, newCommit, e.getMessage());
             return new DiffAnalysis(
-                    diff, TargetGraph.EMPTY, TargetGraph.EMPTY, source.getName(), String.valueOf(e.getMessage()));
+                    diff, TreeGraph.EMPTY, TreeGraph.EMPTY, source.getName(), String.valueOf(e.getMessage()));
         }
+    }
+
+    private TreeGraph loadGraph(String commit) throws IOException {
+        TargetGraph graph = source.loadGraph(commit);
+        return graph.isEmpty()
+                ? TreeGraph.EMPTY
+                : new TreeGraph(graph, symlinks.readLinks(commit).computeLinkedInputs(graph));
     }
 }

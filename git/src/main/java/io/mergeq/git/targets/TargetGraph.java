@@ -46,6 +46,11 @@ final class TargetGraph {
         return pathIndex.findOwners(path);
     }
 
+    /** Returns the targets that list a path inside {@code directory}. */
+    Set<String> findOwnersInside(String directory) {
+        return pathIndex.findOwnersInside(directory);
+    }
+
     /** Returns the definitions of this graph that {@code other} lacks or defines differently. */
     List<Target> findDifferentTargets(TargetGraph other) {
         return other == this ? List.of() : List.copyOf(Sets.difference(targets, other.targets));

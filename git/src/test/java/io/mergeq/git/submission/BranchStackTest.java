@@ -61,7 +61,7 @@ class BranchStackTest {
     void holdsOnlyOwnDiffAfterParentLandedSquashed(String branch) throws IOException {
         queue.submitNewBranch("parent", "main", Map.of("README", "parent", "shared", "parent"));
         queue.landChange("parent");
-        queue.pushToMainline(Map.of("README", "A test repository\n"));
+        queue.pushToMainline(Map.of("README", "edited later"));
         remote.createBranch(branch, "parent", Map.of("shared", "child"));
         queue.createSubmitter("other").submitBranch(TestQueue.createRequest("child", branch));
 

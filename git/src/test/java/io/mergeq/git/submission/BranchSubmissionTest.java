@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -52,18 +55,69 @@ class BranchSubmissionTest {
     }
 
     @Test
-    void acknowledgesRetryOnAnotherCoordinatorAfterBranchMovedOrWasDeleted() throws IOException {
+    void acknowledgesRetryOnAnotherCoordinatorUnlessBranchMoved() throws IOException {
         AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
         SubmissionResult accepted = new SubmissionResult.Accepted(change.getId());
-        remote.createBranch("a", Map.of("a", "2"));
-
         assertThat(queue.createSubmitter("other").submitBranch(TestQueue.createRequest("a", "refs/heads/a")))
+                .isEqualTo(accepted);
+        remote.createBranch("a", Map.of("a", "2"));
+        assertRejected(queue.submitRef("a", "a"), Rejection.Reason.CONFLICTING_CONTENT);
+        assertThat(queue.submitter.submitBranch(TestQueue.createRequest("a", "a")
+                        .withExpectedCommit(change.change().commit())))
                 .isEqualTo(accepted);
         queue.landChange("a");
         remote.getRemoteGit().runCommand("branch", "-D", "a");
         assertThat(queue.submitRef("a", "a")).isEqualTo(accepted);
         assertThat(remote.readMainlineFile("a")).isEqualTo("1");
         assertRejected(queue.submitRef("a", "b"), Rejection.Reason.CONFLICTING_CONTENT);
+    }
+
+    @Test
+    void acceptsPullRequestOnlyAtExpectedCommitAndPushesNoPin() throws IOException {
+        String commit = remote.createBranch("a", Map.of("a", "1")).commit();
+        remote.getRemoteGit().runCommand("update-ref", "refs/pull/7/head", commit);
+        BranchRequest request = TestQueue.createRequest("a", "refs/pull/7/head")
+                .withPullRequest(new PullRequestOrigin(7, "https://example.com/7", "Add a", null, "1", null), commit);
+
+        assertRejected(
+                queue.submitter.submitBranch(request.withExpectedCommit(remote.resolveRevision("main"))),
+                Rejection.Reason.CONFLICTING_CONTENT);
+        queue.submitter.submitBranch(request.withExpectedCommit(commit));
+        queue.landChange("a");
+
+        assertThat(queue.listPinnedCommits()).isEmpty();
+        assertThat(queue.getChange("a").analysis().pullRequest()).isEqualTo(request.pullRequest());
+        assertThat(queue.getChange("a").spec().title()).isEqualTo("Add a (#7)");
+        assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%B").output())
+                .isEqualTo("Add a (#7)\n\nChange a\n\nMergeq-Submitter: mei\nMergeq-Change-Id: a\n\n");
+    }
+
+    @Test
+    void storesTextPayloadUnderRulesVersion1() throws IOException {
+        queue.rulesVersion = RulesVersion.V1;
+        AcceptedBranch branch = queue.submitNewBranch("a", "main", Map.of("a", "1"));
+
+        String expected = """
+                %1$s
+                %2$s
+                a
+                {"own_commits":["%1$s"],"pin":"%3$s","all_targets_reason":"the mainline has no .mergeq/targets.yaml",\
+                "graph_edit":{"edited_targets":[],"new_inputs":[],"unknown":false}}\
+                """.formatted(
+                        remote.resolveRevision("a"),
+                        remote.resolveRevision("main"),
+                        branch.analysis().pin());
+        assertThat(queue.readUndecidedChanges().submissions().get(0).payload())
+                .isEqualTo(new Payload("git/1", expected, List.of()));
+        assertThat(queue.landChange("a")).containsExactly("a");
+    }
+
+    @Test
+    void refusesRemoteWithoutAtomicPushes() throws IOException {
+        remote.createBranch("a", Map.of("a", "1"));
+        remote.getRemoteGit().runCommand("config", "receive.advertiseAtomic", "false");
+
+        assertThatThrownBy(() -> queue.submitRef("a", "a")).hasMessageContaining("does not support atomic pushes");
     }
 
     @Test

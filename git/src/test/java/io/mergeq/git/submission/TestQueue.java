@@ -11,6 +11,7 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.mainline.LandingIntent;
@@ -22,6 +23,7 @@ import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
@@ -52,6 +54,7 @@ final class TestQueue implements SubmissionQueue {
     final Deque<Callable<?>> interleavedActions = new ConcurrentLinkedDeque<>();
 
     volatile long timeMs;
+    volatile int rulesVersion = RulesVersion.LATEST;
 
     private final Path directory;
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
@@ -79,6 +82,7 @@ final class TestQueue implements SubmissionQueue {
                 ownMirror,
                 TargetAnalyzer.create(ownMirror, RepositoryConfig.of(remote.getUrl())),
                 this,
+                CommitOptions.DEFAULT,
                 1_000,
                 Duration.ZERO,
                 Clock.fixed(Instant.EPOCH, ZoneOffset.UTC));
@@ -139,7 +143,8 @@ final class TestQueue implements SubmissionQueue {
         ApplyResult result = new ChangeApplier(mirror)
                 .applyChanges(
                         mirror.fetchMainline(),
-                        List.of(new BuildRequest.TreeChange(change.getId(), change.toPayload())),
+                        List.of(new BuildRequest.TreeChange(
+                                change.getId(), change.change().toPayload())),
                         0);
         assertThat(result.failure()).isNull();
         mirror.getRemoteGit().runCommand("push", Mirror.REMOTE, result.tip() + ":refs/heads/main");
@@ -187,6 +192,11 @@ final class TestQueue implements SubmissionQueue {
     @Override
     public Optional<LandingIntent> findIntent(String tipCommit) {
         return Optional.ofNullable(intentsByTip.get(tipCommit));
+    }
+
+    @Override
+    public int readRulesVersion() {
+        return rulesVersion;
     }
 
     @Override

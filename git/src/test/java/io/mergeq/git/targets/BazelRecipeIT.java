@@ -80,6 +80,31 @@ class BazelRecipeIT {
         assertThat(readOutput()).contains("missing.c");
     }
 
+    @Test
+    void skipsOnlyManualAndIncompatibleTargets() throws Exception {
+        createWorkspace().writeFiles(Map.of("tool/BUILD.bazel", """
+                filegroup(name = 'manual', srcs = ['missing.c'], tags = ['a', 'manual'])
+                filegroup(name = 'automatic', srcs = ['missing.c'], tags = ['no-manual-setup'])
+                constraint_setting(name = 'device')
+                constraint_value(name = 'phone', constraint_setting = ':device')
+                filegroup(name = 'incompatible', srcs = ['missing.c'], target_compatible_with = [':phone'])
+                """));
+
+        assertBuildStatus("//tool:manual\n", 0);
+        assertBuildStatus("//tool:automatic\n", 1);
+        assertBuildStatus("//tool:incompatible\n", 0);
+    }
+
+    @Test
+    void findsTargetThatReadsEditThroughSymbolicLink() throws IOException {
+        TestRemote remote = createWorkspace();
+        Files.createSymbolicLink(remote.getCloneDirectory().resolve("tool/link.txt"), Path.of("../lib/a.txt"));
+        remote.commitAndPush("main", "Add a link");
+        remote.createBranch("source", Map.of("lib/a.txt", "edited"));
+
+        assertThat(analyzeBranch(remote, "source").targets()).containsExactly("//app:app", "//lib:lib", "//tool:tool");
+    }
+
     private void assertBuildStatus(String targets, int expectedStatus) throws Exception {
         Path file = Files.writeString(directory.resolve("targets"), targets);
         int status = runShell(

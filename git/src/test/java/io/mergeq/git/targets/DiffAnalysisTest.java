@@ -95,9 +95,13 @@ class DiffAnalysisTest {
     @Test
     void editFollowsPendingRenameIntoAnotherTarget() {
         List<Target> targets = List.of(createTarget("y"), createTarget("z"));
-        TargetGraph graph = new TargetGraph(targets);
+        TreeGraph graph = new TreeGraph(new TargetGraph(targets), TargetGraph.EMPTY);
         DiffAnalysis rename = new DiffAnalysis(
-                new TreeDiff(List.of("y/file", "z/file"), Map.of("z/file", "y/file"), 0), graph, graph, "graph", null);
+                new TreeDiff(List.of("y/file", "z/file"), Set.of("z/file"), Map.of("z/file", "y/file"), 0),
+                graph,
+                graph,
+                "graph",
+                null);
 
         assertThat(computeTargetsAfter(rename, createAnalysis("y/file", targets, targets)))
                 .containsExactly("y", "z");
@@ -124,9 +128,9 @@ class DiffAnalysisTest {
 
     private static DiffAnalysis createAnalysis(String path, List<Target> before, List<Target> after) {
         return new DiffAnalysis(
-                new TreeDiff(List.of(path), Map.of(), 1),
-                new TargetGraph(before),
-                new TargetGraph(after),
+                new TreeDiff(List.of(path), Set.of(path), Map.of(), 1),
+                new TreeGraph(new TargetGraph(before), TargetGraph.EMPTY),
+                new TreeGraph(new TargetGraph(after), TargetGraph.EMPTY),
                 "graph",
                 null);
     }

@@ -12,7 +12,7 @@ class GraphParserTest {
     void readsFileAsWindowsEditorSavesIt() {
         String text =
                 "\uFEFFtargets:\r\n\r\n- paths: [./lib/, /docs//a.md]  # inputs\r\n  dependencies:\r\n  name: 1.0\r\nformat: mergeq-targets/1";
-        TargetGraph graph = GraphParser.parseGraph("targets.yaml", text);
+        TargetGraph graph = GraphParser.parseGraph("targets.yaml", text, path -> true);
 
         assertThat(graph.findOwners("lib/a/b.c")).containsExactly("1.0");
         assertThat(graph.findOwners("docs/a.md")).containsExactly("1.0");
@@ -24,7 +24,7 @@ class GraphParserTest {
         TargetGraph graph = GraphParser.parseGraph("output", """
                 {\n\t"format": "mergeq-targets\\/1", "targets": [
                 {"name": "a", "paths": ["./lib/"], "dependencies": null}, {"name": "b", "dependencies": ["a"]}]}
-                """);
+                """, path -> true);
 
         assertThat(graph.findOwners("lib/a.c")).containsExactly("a");
         assertThat(graph.getDependents("a")).containsExactly("b");
@@ -45,7 +45,7 @@ class GraphParserTest {
     void namesLineOfErrorInJson(String targets, String expectedMessage) {
         String text = "{\"format\": \"mergeq-targets/1\",\n\"targets\": " + targets + "}";
 
-        assertThatThrownBy(() -> GraphParser.parseGraph("output", text))
+        assertThatThrownBy(() -> GraphParser.parseGraph("output", text, path -> true))
                 .hasMessageStartingWith("output:2: ")
                 .hasMessageContaining(expectedMessage);
     }
@@ -63,8 +63,8 @@ class GraphParserTest {
             [{name: a]                       | invalid YAML
             """)
     void namesFileAndLineOfError(String targets, String expectedMessage) {
-        assertThatThrownBy(
-                        () -> GraphParser.parseGraph("targets.yaml", "format: mergeq-targets/1\ntargets: " + targets))
+        assertThatThrownBy(() -> GraphParser.parseGraph(
+                        "targets.yaml", "format: mergeq-targets/1\ntargets: " + targets, path -> true))
                 .hasMessageStartingWith("targets.yaml:2: ")
                 .hasMessageContaining(expectedMessage);
     }

@@ -3,6 +3,7 @@ package io.mergeq.git.targets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TargetAnalyzerTest {
     private static final String GRAPH = """
@@ -31,7 +33,7 @@ class TargetAnalyzerTest {
     private final Path directory;
     private final TestRemote remote;
     private final Mirror mirror;
-    private final String mainline;
+    private String mainline;
 
     TargetAnalyzerTest(@TempDir Path directory) throws IOException {
         this.directory = directory;
@@ -75,6 +77,62 @@ class TargetAnalyzerTest {
         assertThat(analyzeEntries(analyzer, formatEntry("100644", "1", "Makefile")))
                 .isEqualTo(TargetImpact.forAllTargets(
                         "no target in .mergeq/targets.yaml has the path 'Makefile'", GraphEdit.NONE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "lib/link=../app/b, app lib",
+        "lib/link=.././app/, app lib",
+        "lib/link=../app/sub app/sub/link=../b, app lib",
+        "lib/link=../app/self/b app/self=., app lib",
+        "lib/link=link lib/outside=../../app/b lib/absolute=/app/b, app",
+        "unowned=app/b, *"
+    })
+    void editAffectsTargetsThatReadItThroughSymbolicLinks(String links, String expectedTargets) throws IOException {
+        StringBuilder entries = new StringBuilder();
+        for (Map.Entry<String, String> link :
+                Splitter.on(' ').withKeyValueSeparator('=').split(links).entrySet()) {
+            entries.append(formatEntry("120000", link.getValue(), link.getKey()));
+        }
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        analyzeEntries(analyzer, entries.toString());
+        mainline = remote.resolveRevision("edit");
+
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "edited", "app/b"))
+                        .targets())
+                .containsExactly(expectedTargets.split(" "));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"README, *", "new-file, docs"})
+    void assigningUnownedFileDoesNotHideItsEdit(String path, String expectedTarget) throws IOException {
+        mainline =
+                remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, GRAPH + "- {name: docs, paths: [.mergeq]}"));
+        String entries = formatEntry("100644", "edited", path)
+                + formatEntry(
+                        "100644",
+                        GRAPH + "- {name: docs, paths: [.mergeq, " + path + "]}",
+                        TargetAnalyzer.TARGETS_FILE);
+
+        assertThat(analyzeEntries(TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl())), entries)
+                        .targets())
+                .containsExactly(expectedTarget);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"docs\\api.md", "docs/{a,b}.md", "docs/[ab].md", "docs/?.md", "!docs", "docs, lib"})
+    void pathThatResemblesPatternMustExist(String path) throws IOException {
+        mainline =
+                remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, GRAPH + "- {name: docs, paths: [.mergeq]}"));
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+        String entry = formatEntry(
+                "100644", GRAPH + "- {name: docs, paths: [.mergeq, '" + path + "']}", TargetAnalyzer.TARGETS_FILE);
+
+        assertThat(analyzeEntries(analyzer, entry).reason())
+                .contains("targets.yaml:6", "'" + path + "' matches no file");
+        assertThat(analyzeEntries(analyzer, entry + formatEntry("100644", "", path))
+                        .targets())
+                .containsExactly("docs");
     }
 
     @Test
@@ -155,7 +213,7 @@ class TargetAnalyzerTest {
                 .noneMatch(process -> process.info().commandLine().orElse("").contains(marker)));
     }
 
-    private TargetAnalyzer createAnalyzer(String command, Duration timeout) {
+    private TargetAnalyzer createAnalyzer(String command, Duration timeout) throws IOException {
         return TargetAnalyzer.create(mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), timeout));
     }
 

@@ -2,6 +2,7 @@ package io.mergeq.protocol.storage;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.protobuf.ByteString;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
@@ -19,12 +20,16 @@ public final class ChangeCodec {
         return TypesProto.Payload.newBuilder()
                 .setType(payload.type())
                 .setData(payload.data())
+                .setBinaryData(ByteString.copyFrom(payload.binaryData()))
                 .addAllReferences(encodeIds(payload.references()))
                 .build();
     }
 
     public static Payload decodePayload(TypesProto.Payload message) {
-        return new Payload(message.getType(), message.getData(), decodeIds(message.getReferencesList()));
+        List<ChangeId> references = decodeIds(message.getReferencesList());
+        return message.getBinaryData().isEmpty()
+                ? new Payload(message.getType(), message.getData(), references)
+                : new Payload(message.getType(), message.getBinaryData().toByteArray(), references);
     }
 
     static TypesProto.Submission encodeSubmission(Submission submission) {

@@ -44,6 +44,10 @@ final class MainlineCommandCodec {
                 var error = message.getSetRemoteError();
                 yield new MainlineCommand.SetRemoteError(error.hasMessage() ? error.getMessage() : null);
             }
+            case WIDEN_TARGETS -> {
+                var widen = message.getWidenTargets();
+                yield new MainlineCommand.WidenTargets(new ChangeId(widen.getChange()), widen.getMainlineCommit());
+            }
             case RECHECK_MAINLINE -> new MainlineCommand.RecheckMainline();
             case TYPE_NOT_SET ->
                 throw new StoredFormatException("mainline command has a type that this release does not support");
@@ -82,6 +86,13 @@ final class MainlineCommandCodec {
                     .setMainlineCommit(reject.mainlineCommit())
                     .setReason(EnumCodec.convertEnum(reject.reason(), TypesProto.Verdict.Failed.Reason.class))
                     .setMessage(reject.message());
+        }
+
+        @Override
+        public void visit(MainlineCommand.WidenTargets widen) {
+            message.getWidenTargetsBuilder()
+                    .setChange(widen.change().value())
+                    .setMainlineCommit(widen.mainlineCommit());
         }
 
         @Override

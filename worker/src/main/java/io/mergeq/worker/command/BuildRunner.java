@@ -6,14 +6,21 @@ import io.mergeq.config.Values;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.SubmoduleMirrors;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.regex.Pattern;
@@ -22,10 +29,9 @@ import java.util.stream.Collectors;
 /** Takes a build through fetch, merge, checkout and command, on the calling thread. Thread-safe. */
 final class BuildRunner {
     /** Git's errors for a tree that no worker can check out. */
-    private static final Pattern INVALID_TREE_ERROR = Pattern.compile("error: invalid path|File name too long");
-
-    /** Git's errors, with and without protocol version 2, for a commit that a reachable remote does not have. */
-    private static final Pattern MISSING_COMMIT_ERROR = Pattern.compile("not our ref|unadvertised object");
+    private static final Pattern INVALID_TREE_ERROR = Pattern.compile(
+            "error: invalid path|File name too long|Smudge error: .*(missing object|Object does not exist)|"
+                    + SubmoduleMirrors.INVALID_SUBMODULE);
 
     private static final int MAX_MESSAGE_LENGTH = 1_000;
     private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
@@ -83,23 +89,43 @@ final class BuildRunner {
         } else if (fetchError.isPresent()) {
             // A build that its worker cancels is funded again, and never counts against the change.
             return createReport(
-                    MISSING_COMMIT_ERROR.matcher(fetchError.get()).find() ? BuildResult.LOST : BuildResult.CANCELLED,
+                    Mirror.MISSING_COMMIT_ERROR.matcher(fetchError.get()).find()
+                            ? BuildResult.LOST
+                            : BuildResult.CANCELLED,
                     "cannot fetch from the repository: " + fetchError.get());
         }
-        ApplyResult applied = new ChangeApplier(mirror).applyFetchedChanges(mainlineCommit, request.changes(), 0);
+        ApplyResult applied = new ChangeApplier(mirror)
+                .applyFetchedChanges(
+                        mainlineCommit, request.changes(), Instant.now().getEpochSecond());
         ApplyResult.Failure failure = applied.failure();
         if (failure != null) {
             return failure.toBuildReport();
         }
+        Set<ChangeId> diverged = ModifiedPaths.findDivergedChanges(mirror.getGit(), request, applied.commits());
+        if (diverged.isEmpty()) {
+            return buildCommit(request, applied.tip(), request.targets(), control, log);
+        }
+        log.writeNote("these changes modify other paths than at their submission: " + diverged);
+        List<String> targets =
+                diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : request.targets();
+        BuildReport report = buildCommit(request, applied.tip(), targets, control, log);
+        // A named target would blame the head, although a diverged dependency may have broken it.
+        return createReport(report.result(), report.message());
+    }
+
+    private BuildReport buildCommit(
+            BuildRequest request, String commit, List<String> targets, BuildControl control, BoundedLog log)
+            throws IOException, InterruptedException {
         Workspace workspace = freeWorkspaces.takeFirst();
         try {
             if (!control.isStopRequested()) {
-                workspace.prepareBuild(applied.tip(), config.command(), request.targets());
+                workspace.prepareBuild(
+                        commit, Objects.requireNonNull(request.mainlineCommit()), config.command(), targets);
             }
             if (control.isStopRequested()) {
                 return createStopReport(control);
             }
-            Map<String, String> environment = BuildEnvironment.createVariables(request, applied.tip(), workspace);
+            Map<String, String> environment = BuildEnvironment.createVariables(request, commit, workspace);
             return toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
         } catch (GitException e) {
             if (INVALID_TREE_ERROR.matcher(String.valueOf(e.getMessage())).find()) {

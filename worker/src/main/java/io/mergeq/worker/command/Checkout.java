@@ -9,7 +9,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +23,26 @@ import org.slf4j.LoggerFactory;
 final class Checkout {
     private static final Logger LOGGER = LoggerFactory.getLogger(Checkout.class);
     private static final Duration GIT_TIMEOUT = Duration.ofMinutes(30);
-    private static final String SUBMODULE_MODE = "160000 ";
+
+    /** Git starts this filter only for LFS files. It runs in the mirror, which has the remote and stores the downloads. */
+    private static final String WORKER_CONFIG = """
+            [filter "lfs"]
+            required = true
+            process = "cd \\"$MERGEQ_MIRROR\\" && unset GIT_WORK_TREE GIT_CONFIG_GLOBAL GIT_CONFIG_NOSYSTEM && GIT_DIR=. git -c remote.lfsdefault=%s lfs filter-process"
+            """.formatted(Mirror.REMOTE);
+
+    private static final String BUILD_CONFIG = """
+            [filter "lfs"]
+            process = git-lfs filter-process
+            [submodule]
+            active = .
+            """;
 
     private final Path directory;
     private final Path gitDirectory;
-    private final Path objectDirectory;
+    private final Mirror mirror;
     private final Git git;
+    private final List<Checkout> submoduleCheckouts = new ArrayList<>();
 
     /** Files of an earlier process are not reused: after a power loss, one may match the index without its content. */
     private boolean created;
@@ -33,26 +50,39 @@ final class Checkout {
     Checkout(Path directory, Path gitDirectory, Mirror mirror) {
         this.directory = directory;
         this.gitDirectory = gitDirectory;
-        this.objectDirectory = mirror.getDirectory().resolve("objects");
+        this.mirror = mirror;
         this.git = mirror.addDamageDetection(new Git(directory))
                 .withTimeout(GIT_TIMEOUT)
                 .withVariable("GIT_DIR", gitDirectory.toString())
-                .withVariable("GIT_WORK_TREE", directory.toString());
+                .withVariable("GIT_WORK_TREE", directory.toString())
+                .withVariable("MERGEQ_MIRROR", mirror.getDirectory().toString());
     }
 
-    /** Makes the working tree equal to {@code commit}, with no other file. */
-    void resetToCommit(String commit) throws IOException, InterruptedException {
+    /** Makes the working tree equal to {@code commit}, with its submodules and no other file. */
+    void resetToCommit(String commit, String mainlineCommit) throws IOException, InterruptedException {
         if (!created || !tryIncrementalReset(commit)) {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
-            createGitDirectory(gitDirectory, commit);
+            createGitDirectory(gitDirectory, commit, WORKER_CONFIG);
             checkOutCommit(commit);
             created = true;
         }
         Path buildGitDirectory = directory.resolve(".git");
-        createGitDirectory(buildGitDirectory, commit);
+        createGitDirectory(buildGitDirectory, commit, BUILD_CONFIG);
         Files.copy(
                 gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
+        Files.writeString(
+                buildGitDirectory.resolve("packed-refs"), mirror.getCloneRefs().formatPackedRefs(mainlineCommit));
+        checkOutSubmodules(commit);
+    }
+
+    /** Returns the directories outside the working tree that its git commands read. They hold no credentials. */
+    List<Path> listObjectDirectories() {
+        return Stream.concat(
+                        Stream.of(getObjectDirectory()),
+                        submoduleCheckouts.stream().flatMap(checkout -> checkout.listObjectDirectories().stream()))
+                .distinct()
+                .toList();
     }
 
     private boolean tryIncrementalReset(String commit) throws InterruptedException {
@@ -84,22 +114,41 @@ final class Checkout {
         return git.runCommand("checkout", "--quiet", "--force", "--detach", commit);
     }
 
+    private void checkOutSubmodules(String commit) throws IOException, InterruptedException {
+        submoduleCheckouts.clear();
+        for (Submodule submodule : Submodule.listSubmodules(git, commit)) {
+            if (submodule.url() != null) {
+                Checkout checkout = new Checkout(
+                        directory.resolve(submodule.path()),
+                        gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
+                        mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit()));
+                checkout.resetToCommit(submodule.commit(), submodule.commit());
+                submoduleCheckouts.add(checkout);
+            }
+        }
+    }
+
     /** Git does not clean the directory of a submodule that is in the index. */
     private void untrackSubmodules() throws IOException {
-        if (Files.exists(directory.resolve(".gitmodules"))) {
-            String paths = git.runCommand("ls-files", "--stage", "-z").splitFields().stream()
-                    .filter(entry -> entry.startsWith(SUBMODULE_MODE))
-                    .map(entry -> entry.substring(entry.indexOf('\t') + 1) + "\0")
-                    .collect(Collectors.joining());
+        String paths = Submodule.listSubmodules(git, "HEAD").stream()
+                .map(submodule -> submodule.path() + "\0")
+                .collect(Collectors.joining());
+        if (!paths.isEmpty()) {
             git.runWithInput(paths, "update-index", "--force-remove", "-z", "--stdin");
         }
     }
 
     /** Writes the minimal layout of gitrepository-layout(5), with a detached HEAD and the mirror's objects. */
-    private void createGitDirectory(Path path, String commit) throws IOException {
+    private void createGitDirectory(Path path, String commit, String config) throws IOException {
         Files.createDirectories(path.resolve("refs"));
         Files.writeString(
-                Files.createDirectories(path.resolve("objects/info")).resolve("alternates"), objectDirectory + "\n");
+                Files.createDirectories(path.resolve("objects/info")).resolve("alternates"),
+                getObjectDirectory() + "\n");
         Files.writeString(path.resolve("HEAD"), commit + "\n");
+        Files.writeString(path.resolve("config"), config);
+    }
+
+    private Path getObjectDirectory() {
+        return mirror.getDirectory().resolve("objects");
     }
 }

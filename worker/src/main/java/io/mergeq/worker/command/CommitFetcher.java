@@ -70,6 +70,7 @@ final class CommitFetcher {
     private Optional<String> tryFetch(List<String> commits) {
         try {
             mirror.fetchCommits(commits);
+            mirror.getCloneRefs().fetchRefs();
             return Optional.empty();
         } catch (GitException e) {
             return Optional.of(String.valueOf(e.getMessage()));

@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.git.Mirror;
+import io.mergeq.git.ShellScript;
 import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,13 +20,13 @@ final class Workspace {
     private final Path directory;
     private final ProcessMarker marker;
     private final Checkout checkout;
-    private final Path objectDirectory;
+
     private final Sandbox sandbox;
 
     Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox) {
         this.directory = directory;
         this.marker = marker;
-        this.objectDirectory = mirror.getDirectory().resolve("objects");
+
         this.sandbox = sandbox;
         this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
     }
@@ -49,7 +50,7 @@ final class Workspace {
 
     List<String> createSandboxPrefix() throws IOException {
         return sandbox.createCommandPrefix(
-                List.of(objectDirectory), List.of(getCheckoutDirectory(), getBuildDirectory()));
+                checkout.listObjectDirectories(), List.of(getCheckoutDirectory(), getBuildDirectory()));
     }
 
     Map<String, String> getSandboxEnvironment() {
@@ -65,11 +66,12 @@ final class Workspace {
     }
 
     /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
-    void prepareBuild(String commit, String command, List<String> targets) throws IOException, InterruptedException {
-        checkout.resetToCommit(commit);
+    void prepareBuild(String commit, String mainlineCommit, String command, List<String> targets)
+            throws IOException, InterruptedException {
+        checkout.resetToCommit(commit, mainlineCommit);
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
-        Files.writeString(getScriptFile(), command + "\n");
+        Files.writeString(getScriptFile(), ShellScript.createScript(command));
         Files.write(getTargetsFile(), targets);
         Files.createFile(getFailedTargetsFile());
     }

@@ -1,0 +1,75 @@
+package io.mergeq.coordinator.landing;
+
+import com.google.common.collect.Lists;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.AtomicPushCheck;
+import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.landing.RemoteIdentity;
+import java.util.List;
+
+/** Lands on a real remote, through a mirror. */
+final class GitLandingRepository implements LandingRepository {
+    private final Mirror mirror;
+    private final MainlineInspector inspector;
+    private final LandingOptions options;
+    private final IntentPusher pusher;
+    private final AtomicPushCheck atomicPushes;
+
+    GitLandingRepository(Mirror mirror, MainlineInspector inspector, LandingOptions options) {
+        this.mirror = mirror;
+        this.inspector = inspector;
+        this.options = options;
+        this.pusher = new IntentPusher(mirror, options);
+        this.atomicPushes = new AtomicPushCheck(mirror);
+    }
+
+    @Override
+    public String fetchMainline() throws GitException {
+        return mirror.fetchMainline();
+    }
+
+    @Override
+    public String readFence() throws GitException {
+        atomicPushes.requireSupport();
+        return pusher.readRefs().fence();
+    }
+
+    @Override
+    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
+        return new ChangeApplier(mirror, options.commits())
+                .applyChanges(tip, Lists.transform(changes, Submission::toTreeChange), commitTimeS);
+    }
+
+    @Override
+    public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
+        return inspector.countCoveredCommits(tip, commits, changes);
+    }
+
+    @Override
+    public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
+        return pusher.finishIntent(intent, changes);
+    }
+
+    @Override
+    public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {
+        return pusher.abandonIntent(intent, reason);
+    }
+
+    @Override
+    public UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException {
+        return inspector.inspectUpdate(oldCommit, tip, submissions)::createUpdate;
+    }
+
+    @Override
+    public void requireSameRepository(String oldCommit, String tip) throws GitException {
+        RemoteIdentity.requireSameRepository(mirror, options.fenceRef(), oldCommit, tip);
+    }
+}

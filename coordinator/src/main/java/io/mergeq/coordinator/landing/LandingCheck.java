@@ -1,0 +1,16 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/** Decides, before each intent, whether changes that have passed their builds may land. */
+@FunctionalInterface
+public interface LandingCheck {
+    LandingCheck NONE = changes -> Set.of();
+
+    /** Returns the elements of {@code changes} that must not land now. They stay pending, and are checked again. */
+    Set<ChangeId> findBlockedChanges(List<Submission> changes) throws IOException;
+}

@@ -1,0 +1,44 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.GitException;
+import io.mergeq.git.landing.IntentOutcome;
+import java.util.List;
+import java.util.Set;
+
+/** The lander's only access to git. Calls block, and each may be repeated after an exception. */
+public interface LandingRepository {
+    /** Describes one move of the mainline. */
+    interface UpdateFactory {
+        /** See {@link MainlineInspector.Inspection#createUpdate}. */
+        MainlineUpdate createUpdate(List<Submission> submissions, Set<ChangeId> rewriteConflicts) throws GitException;
+    }
+
+    /** Returns the tip of the remote's default branch. */
+    String fetchMainline() throws GitException;
+
+    /** Returns the value of the fencing ref, or an empty string. It throws if the remote cannot decide an intent. */
+    String readFence() throws GitException;
+
+    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first conflict. */
+    ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException;
+
+    /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
+    int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException;
+
+    /** Pushes {@code intent}, whose members are {@code changes}, and abandons it if that fails. */
+    IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException;
+
+    /** Abandons {@code intent} unless it has already landed. */
+    IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException;
+
+    /** Compares {@code oldCommit} with the fetched {@code tip}, and finds the {@code submissions} that it holds. */
+    UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException;
+
+    /** Throws if {@code tip} belongs to another repository than {@code oldCommit}. */
+    void requireSameRepository(String oldCommit, String tip) throws GitException;
+}

@@ -1,0 +1,98 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.UndecidedChanges;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.submission.BranchRequest;
+import io.mergeq.git.submission.BranchSubmitter;
+import io.mergeq.git.submission.SubmissionQueue;
+import io.mergeq.git.submission.SubmissionResult;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Submits branches to a {@link LandingFixture} with the production analysis. */
+final class BranchFixture implements SubmissionQueue {
+    private final LandingFixture queue;
+    private final BranchSubmitter submitter;
+
+    BranchFixture(LandingFixture queue) throws IOException {
+        this.queue = queue;
+        Mirror mirror = queue.openMirror();
+        submitter = new BranchSubmitter(
+                mirror,
+                queue.createAnalyzer(mirror),
+                this,
+                queue.options.commits(),
+                1_000,
+                Duration.ZERO,
+                Clock.systemUTC());
+    }
+
+    /** Submits {@code branch} with its name as the id. */
+    void submitBranch(String branch) throws IOException {
+        ChangeId id = new ChangeId(branch);
+        assertThat(submitter.submitBranch(new BranchRequest(id, branch, "ada", false)))
+                .isEqualTo(new SubmissionResult.Accepted(id));
+    }
+
+    String submitNewBranch(String branch, String startPoint, Map<String, String> files) throws IOException {
+        String commit = queue.remote.createBranch(branch, startPoint, files).commit();
+        submitBranch(branch);
+        return commit;
+    }
+
+    /** Runs git with {@code arguments} in a checkout of {@code startPoint}, and pushes the result as one commit. */
+    void pushEdit(String branch, String startPoint, String... arguments) throws IOException {
+        queue.remote.getCloneGit().runCommand("fetch", queue.remote.getUrl(), "main");
+        queue.remote.checkOutRevision(startPoint);
+        if (queue.remote.getCloneGit().runUnchecked("", List.of(arguments)).exitStatus() != 0) {
+            queue.remote.getCloneGit().runCommand("reset", "--hard");
+        }
+        queue.remote.commitAndPush(branch, branch + " " + arguments[0]);
+    }
+
+    void buildAndLand(String... ids) throws IOException {
+        queue.runBuilds(ids);
+        queue.runLander();
+    }
+
+    @Override
+    public UndecidedChanges readUndecidedChanges() {
+        return queue.machine.getUndecidedChanges();
+    }
+
+    @Override
+    public FinalChange findFinalChange(ChangeId id) {
+        return queue.history.findChange(id);
+    }
+
+    @Override
+    public List<FinalChange> listRecentFinalChanges(int limit) {
+        return List.of();
+    }
+
+    @Override
+    public Optional<LandingIntent> findIntent(String tipCommit) {
+        return Optional.empty();
+    }
+
+    @Override
+    public int readRulesVersion() {
+        return queue.getView().getRulesVersion();
+    }
+
+    @Override
+    public Optional<Rejection> executeCommand(Command command) {
+        return Optional.ofNullable(queue.machine.applyCommand(0, command).rejection());
+    }
+}

@@ -1,0 +1,73 @@
+package io.mergeq.git;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.queue.ChangeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Reads the paths that commits modify. Those of a change can differ from the ones at its submission, for example if it
+ * repeats a commit that the mainline has reverted since.
+ */
+public final class ModifiedPaths {
+    private ModifiedPaths() {}
+
+    /** Returns the value for {@link GitChange#pathDigest}. Digests are stored, so the form must not change. */
+    public static String computeDigest(Collection<String> paths) {
+        return Hashing.sha256()
+                .hashString(String.join("\0", new TreeSet<>(paths)), UTF_8)
+                .toString();
+    }
+
+    /** Returns the changes of {@code request} whose {@code commits} modify other paths than they did at submission. */
+    public static Set<ChangeId> findDivergedChanges(Git git, BuildRequest request, List<String> commits)
+            throws GitException {
+        List<Set<String>> paths = readPaths(git, Objects.requireNonNull(request.mainlineCommit()), commits);
+        Set<ChangeId> diverged = new HashSet<>();
+        for (int index = 0; index < commits.size(); index++) {
+            BuildRequest.TreeChange change = request.changes().get(index);
+            String digest = GitChange.fromPayload(change.payload()).pathDigest();
+            if (!digest.isEmpty() && !paths.get(index).isEmpty() && !digest.equals(computeDigest(paths.get(index)))) {
+                diverged.add(change.id());
+            }
+        }
+        return diverged;
+    }
+
+    /** Returns the paths of each of {@code commits}, compared with the previous one, or for the first with {@code base}. */
+    public static List<Set<String>> readPaths(Git git, String base, List<String> commits) throws GitException {
+        if (commits.isEmpty()) {
+            return List.of();
+        }
+        StringBuilder pairs = new StringBuilder();
+        for (int index = 0; index < commits.size(); index++) {
+            pairs.append(commits.get(index) + " " + (index == 0 ? base : commits.get(index - 1)) + "\n");
+        }
+        List<Set<String>> paths = new ArrayList<>();
+        GitResult diff = git.runWithInput(
+                pairs.toString(),
+                "diff-tree",
+                "--stdin",
+                "--always",
+                "-r",
+                "-z",
+                "--name-only",
+                "--ignore-submodules=none");
+        for (String field : diff.splitFields()) {
+            if (paths.size() < commits.size() && field.equals(commits.get(paths.size()))) {
+                paths.add(new HashSet<>());
+            } else {
+                paths.get(paths.size() - 1).add(field);
+            }
+        }
+        return paths;
+    }
+}

@@ -1,0 +1,44 @@
+package io.mergeq.git;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShellScriptTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "false\ntrue",
+                "false; true",
+                "false\r\ntrue\r\n",
+                "false && true\ntrue",
+                "! true\ntrue",
+                "true &&\nfalse && true\n\n# comment\ntrue"
+            })
+    void failsIfAnyLineFails(String command) throws Exception {
+        assertThat(runCommand(command)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "false || true\ntrue",
+                "[ -f /nonexistent ] && exit 1\ntrue",
+                "echo a | grep -q b && false\ntrue",
+                "set +e\nfalse && true\ntest $? = 1",
+                "false && true \\\n|| true",
+                "if false && true\nthen false\nfi",
+                "read -r line <<END\na && b\nEND\ntest \"$line\" = 'a && b'",
+                "! false\n\n"
+            })
+    void passesIfFailureIsHandled(String command) throws Exception {
+        assertThat(runCommand(command)).isZero();
+    }
+
+    private static int runCommand(String command) throws Exception {
+        return new ProcessBuilder("/bin/sh", "-c", ShellScript.createScript(command))
+                .start()
+                .waitFor();
+    }
+}
