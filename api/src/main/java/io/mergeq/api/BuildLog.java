@@ -4,11 +4,13 @@ import io.mergeq.core.ledger.BuildId;
 import java.util.regex.Pattern;
 
 /**
- * The log of a finished build.
+ * The log of a running or finished build, from the requested offset on.
  *
  * @param text the command's standard output and error, decoded as UTF-8; it may hold any control character
+ * @param nextOffset the offset with which to request what follows {@code text}
+ * @param complete whether the build has ended, so that nothing follows
  */
-public record BuildLog(String build, String text) {
+public record BuildLog(String build, String text, long nextOffset, boolean complete) {
     private static final Pattern BUILD_ID = Pattern.compile("b\\d{1,18}");
 
     /** Parses a build id, or throws an {@link ApiException} that names {@code field}. */

@@ -10,11 +10,15 @@ import io.mergeq.protocol.logs.LogUploadServiceGrpc;
 import io.mergeq.worker.command.BuildLogSink;
 import java.io.Closeable;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ final class LogUploader implements BuildLogSink, Closeable {
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
     private final List<ManagedChannel> channels;
+    private final Map<BuildId, LiveLog> liveLogs = new ConcurrentHashMap<>();
     private final Semaphore freeBytes = new Semaphore(MAX_PENDING_BYTES);
 
     /** Creates an uploader that owns {@code channels}, one for each coordinator. */
@@ -39,7 +44,20 @@ final class LogUploader implements BuildLogSink, Closeable {
     }
 
     @Override
+    public void openLog(BuildId build, Supplier<byte[]> reader) {
+        LiveLog liveLog = new LiveLog(build, reader);
+        liveLogs.put(build, liveLog);
+        channels.forEach(liveLog::openStream);
+    }
+
+    @Override
     public CompletableFuture<Void> storeLog(BuildId build, BuildResult result, byte[] content) {
+        LiveLog liveLog = Objects.requireNonNull(liveLogs.remove(build));
+        liveLog.setFinalContent(content);
+        return uploadLog(build, result, content).thenRun(liveLog::closeStreams);
+    }
+
+    private CompletableFuture<Void> uploadLog(BuildId build, BuildResult result, byte[] content) {
         BuildLogProto.StoreLogRequest request = BuildLogProto.StoreLogRequest.newBuilder()
                 .setBuildId(build.value())
                 .setBuildFailed(result == BuildResult.FAILED)

@@ -116,8 +116,15 @@ public final class QueueClient {
     }
 
     public BuildLog getBuildLog(String build) {
+        return getBuildLog(build, 0);
+    }
+
+    /** Returns the log from {@code offset} on, which is the {@link BuildLog#nextOffset} of an earlier call. */
+    public BuildLog getBuildLog(String build, long offset) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/builds/" + BuildLog.parseBuildId("build", build) + "/log"), BuildLog.class);
+                ApiRequest.createGet("/v1/builds/" + BuildLog.parseBuildId("build", build) + "/log")
+                        .withParameter("offset", offset),
+                BuildLog.class);
     }
 
     public QueueStatistics getStatistics() {

@@ -83,7 +83,12 @@ final class Operations {
                     ChangeExplanation.class,
                     WAIT),
             createPost("/v1/changes/{id}/cancel", "cancelChange", "Cancel a change", null, ChangeDetail.class),
-            createGet("/v1/builds/{id}/log", "getBuildLog", "Read the log of a finished build", BuildLog.class),
+            createGet(
+                    "/v1/builds/{id}/log",
+                    "getBuildLog",
+                    "Read the log of a running or finished build",
+                    BuildLog.class,
+                    createQuery("offset", long.class, "The next_offset of the previous response")),
             createGet("/v1/queue", "getQueue", "Summarize the queue", QueueSummary.class),
             createGet(
                     "/v1/statistics",

@@ -12,9 +12,12 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.TerminalText;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,17 +26,25 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq logs}. */
-@Command(name = "logs", description = "Print the log of a finished build.")
+@Command(name = "logs", description = "Print the log of a build.")
 public final class LogsCommand implements Callable<Integer> {
+    private static final long POLL_INTERVAL_MS = 500;
+
     @Parameters(
             arity = "0..1",
             paramLabel = "ID",
             description =
-                    "A change. Selects the build that decided it, or else its latest failed build, or else its latest finished one.")
+                    "A change. Selects the build that decided it, or else its latest failed build, or else its latest finished one, or else a running one.")
     private @Nullable String id;
 
     @Option(names = "--build", paramLabel = "BUILD", description = "The build to print, such as b12.")
     private @Nullable String build;
+
+    @Option(
+            names = {"-f", "--follow"},
+            description =
+                    "Print new output until the build ends. For a pending change, wait for a running build and select it.")
+    private boolean follow;
 
     @Mixin
     private ClientOptions clientOptions = new ClientOptions();
@@ -42,19 +53,54 @@ public final class LogsCommand implements Callable<Integer> {
     private OutputOptions output = new OutputOptions();
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         if (build != null) {
             BuildLog.parseBuildId("--build", build);
         } else if (id == null) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "a change ID or --build is required");
         }
         QueueClient client = clientOptions.createClient();
-        String selected = id == null ? Objects.requireNonNull(build) : selectBuild(client.getChange(id));
-        BuildLog log = client.getBuildLog(selected);
-        output.printResponse(
-                log,
-                writer -> writer.append(TerminalText.sanitizeLog(log.text())).flush());
+        String selected = id == null ? Objects.requireNonNull(build) : selectBuild(readChange(client, id));
+        String partialLine = "";
+        for (long offset = 0; !output.getWriter().checkError(); Thread.sleep(POLL_INTERVAL_MS)) {
+            BuildLog log = client.getBuildLog(selected, offset);
+            boolean isLast = log.complete() || !follow;
+            String text = partialLine + log.text();
+            // A partial line may end inside a control sequence, so it is printed only when the output pauses.
+            int end = isLast || log.text().isEmpty() ? text.length() : text.lastIndexOf('\n') + 1;
+            if (isLast || !text.isEmpty()) {
+                output.printResponse(
+                        log,
+                        writer -> writer.append(TerminalText.sanitizeLog(text.substring(0, end)))
+                                .flush());
+            }
+            if (isLast) {
+                break;
+            }
+            partialLine = text.substring(end);
+            offset = log.nextOffset();
+        }
         return ExitStatus.SUCCESS;
+    }
+
+    private ChangeDetail readChange(QueueClient client, String changeId) throws InterruptedException {
+        ChangeDetail change = client.getChange(changeId);
+        while (follow
+                && build == null
+                && !change.state().isFinal()
+                && findRunningBuild(change).isEmpty()) {
+            Thread.sleep(POLL_INTERVAL_MS);
+            change = client.getChange(changeId);
+        }
+        return change;
+    }
+
+    /** Returns the oldest running build, preferring one that can land the change. */
+    private static Optional<String> findRunningBuild(ChangeDetail change) {
+        return change.builds().stream()
+                .filter(candidate -> candidate.state() == BuildState.RUNNING)
+                .min(Comparator.comparing(candidate -> candidate.kind() == BuildKind.PROBE))
+                .map(BuildDetail::id);
     }
 
     private String selectBuild(ChangeDetail change) {
@@ -70,12 +116,17 @@ public final class LogsCommand implements Callable<Integer> {
         if (verdict != null && verdict.build() != null) {
             return verdict.build();
         }
+        Optional<String> runningBuild = findRunningBuild(change);
+        if (follow && runningBuild.isPresent()) {
+            return runningBuild.get();
+        }
         return change.builds().stream()
                 .filter(candidate -> candidate.result() != null)
                 .max(Comparator.comparing((BuildDetail candidate) -> candidate.result() == BuildResult.FAILED)
                         .thenComparing(candidate -> candidate.result() == BuildResult.PASSED)
                         .thenComparingLong(BuildDetail::fundedAtMs))
                 .map(BuildDetail::id)
+                .or(() -> runningBuild)
                 .orElseThrow(() -> new ApiException(
                         ErrorCode.NOT_FOUND,
                         "change " + id + " has no finished build"

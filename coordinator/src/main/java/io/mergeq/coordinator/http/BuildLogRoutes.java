@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ErrorCode;
@@ -19,14 +17,17 @@ record BuildLogRoutes(BuildLogReader logs) {
 
     private BuildLog getLog(ApiCall call) {
         BuildId build = call.getBuildId();
+        call.checkParameters("offset");
+        long offset = call.getLongParameter("offset", 0, 0, Long.MAX_VALUE);
         try {
-            return logs.findLog(build)
-                    .map(content -> new BuildLog(build.toString(), new String(content, UTF_8)))
+            return logs.findLog(build, offset)
+                    .map(chunk -> new BuildLog(
+                            build.toString(), chunk.content().toStringUtf8(), chunk.nextOffset(), chunk.complete()))
                     .orElseThrow(
                             () -> new ApiException(
                                     ErrorCode.NOT_FOUND,
                                     "build " + build
-                                            + " has no log: it has not finished, is simulated or was lost with its worker, or its log has expired"));
+                                            + " has no log: it has not started, is simulated or was lost with its worker, or its log has expired"));
         } catch (IOException e) {
             throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
         }

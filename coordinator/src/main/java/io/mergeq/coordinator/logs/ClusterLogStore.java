@@ -1,32 +1,44 @@
 package io.mergeq.coordinator.logs;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.protocol.logs.LogReadServiceGrpc;
 import io.mergeq.replication.NodeTransport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Reads a log from the local disk, or else from whichever peer answers first with a copy. It needs no leader. */
+/**
+ * Reads a log from the build's worker, or else from the local disk, or else from whichever peer answers first with a copy.
+ * None of these needs a leader.
+ */
 public final class ClusterLogStore implements BuildLogReader {
     private static final long MAX_FAILED_LOG_BYTES = 4L << 30;
     private static final long MAX_OTHER_LOG_BYTES = 1L << 30;
     private static final long PEER_TIMEOUT_MS = 1_500;
 
+    private final QueueService service;
+    private final LiveLogEndpoint liveLogs;
     private final LocalLogStore localStore;
     private final List<Channel> peers;
 
-    private ClusterLogStore(LocalLogStore localStore, List<Channel> peers) {
+    private ClusterLogStore(
+            QueueService service, LiveLogEndpoint liveLogs, LocalLogStore localStore, List<Channel> peers) {
+        this.service = service;
+        this.liveLogs = liveLogs;
         this.localStore = localStore;
         this.peers = peers;
     }
@@ -36,17 +48,51 @@ public final class ClusterLogStore implements BuildLogReader {
             Path dataDirectory, NodeTransport transport, WorkerAuthenticator workers, QueueService service)
             throws IOException {
         LocalLogStore localStore = new LocalLogStore(dataDirectory, MAX_FAILED_LOG_BYTES, MAX_OTHER_LOG_BYTES);
+        LiveLogEndpoint liveLogs = new LiveLogEndpoint(service);
+        workers.addService(liveLogs);
         workers.addService(new LogUploadEndpoint(localStore, service));
         transport.addPeerService(new LogReadEndpoint(localStore));
         return new ClusterLogStore(
+                service,
+                liveLogs,
                 localStore,
                 transport.getPeerIds().stream().map(transport::getPeerChannel).toList());
     }
 
     @Override
-    public Optional<byte[]> findLog(BuildId build) throws IOException {
+    public Optional<LogChunk> findLog(BuildId build, long offset) throws IOException {
+        Optional<LogChunk> chunk = findChunk(build, offset);
+        if (chunk.isPresent()) {
+            return chunk;
+        }
+        // A build that is no longer running may have ended during the first search.
+        return isRunningCommand(build)
+                ? Optional.of(new LogChunk(ByteString.EMPTY, offset, false))
+                : findChunk(build, offset);
+    }
+
+    private Optional<LogChunk> findChunk(BuildId build, long offset) throws IOException {
+        Optional<LogChunk> liveChunk = liveLogs.findChunk(build, offset);
+        if (liveChunk.isPresent()) {
+            return liveChunk;
+        }
         Optional<byte[]> localCopy = localStore.findLog(build);
-        return localCopy.isPresent() ? localCopy : findPeerCopy(build);
+        return (localCopy.isPresent() ? localCopy : findPeerCopy(build))
+                .map(log -> LogChunk.fromLog(log, offset, true));
+    }
+
+    /** Returns false for a simulated build, which never has a log. */
+    private boolean isRunningCommand(BuildId id) throws IOException {
+        try {
+            return service.readState(view -> view.getLedger().findChargedBuild(id) != null
+                            && view.getMainline().getCommit() != null)
+                    .join();
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "cannot read the state of build " + id + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
     }
 
     private Optional<byte[]> findPeerCopy(BuildId build) throws IOException {

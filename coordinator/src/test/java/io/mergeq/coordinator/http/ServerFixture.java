@@ -83,7 +83,7 @@ final class ServerFixture implements AutoCloseable {
                         base.tls(),
                         Optional.empty()),
                 service,
-                build -> Optional.empty(),
+                (build, offset) -> Optional.empty(),
                 Optional.empty());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergeq.protocol.logs.LogChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -72,7 +73,8 @@ final class BoundedLog extends OutputStream {
         int oldestPosition = getWritePosition();
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         content.write(stored, 0, headBytes);
-        content.writeBytes(("\nmergeq: " + (writtenBytes - stored.length) + " bytes omitted\n").getBytes(UTF_8));
+        content.writeBytes(
+                LogChunk.formatOmissionNote(writtenBytes - stored.length).toByteArray());
         content.write(stored, oldestPosition, stored.length - oldestPosition);
         content.write(stored, headBytes, oldestPosition - headBytes);
         return content.toByteArray();

@@ -1,5 +1,7 @@
 package io.mergeq.worker.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.api.ApiJson;
 import io.mergeq.config.BuildConfig;
@@ -9,6 +11,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.Mirror;
 import io.mergeq.loop.EventLoop;
+import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.sandbox.Sandbox;
 import io.mergeq.worker.BuildExecutor;
 import java.io.Closeable;
@@ -30,8 +33,6 @@ import org.slf4j.LoggerFactory;
 /** Runs each build as a shell command in a checkout, on a thread of its own. */
 public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommandBuildExecutor.class);
-    private static final int LOG_HEAD_BYTES = 256 << 10;
-    private static final int LOG_TAIL_BYTES = 768 << 10;
     private static final long LOG_STORE_TIMEOUT_MS = 10_000;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
 
@@ -125,7 +126,8 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
 
     private BuildReport runLoggedBuild(BuildRequest request, BuildControl control) throws InterruptedException {
         try (BoundedLog log =
-                new BoundedLog(directory.resolve(request.id() + ".log"), LOG_HEAD_BYTES, LOG_TAIL_BYTES)) {
+                new BoundedLog(directory.resolve(request.id() + ".log"), LogChunk.HEAD_BYTES, LogChunk.TAIL_BYTES)) {
+            logSink.openLog(request.id(), () -> readLog(log));
             BuildReport report;
             try {
                 report = runner.runBuild(request, control, log);
@@ -143,15 +145,19 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private void storeLog(BuildId build, BuildReport report, BoundedLog log) {
         log.writeNote(
                 ApiJson.formatEnum(report.result()) + (report.message().isEmpty() ? "" : ": " + report.message()));
+        CompletableFuture<Void> stored = logSink.storeLog(build, report.result(), readLog(log));
+        if (report.result() == BuildResult.FAILED) {
+            stored.copy()
+                    .completeOnTimeout(null, LOG_STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private static byte[] readLog(BoundedLog log) {
         try {
-            CompletableFuture<Void> stored = logSink.storeLog(build, report.result(), log.readContent());
-            if (report.result() == BuildResult.FAILED) {
-                stored.copy()
-                        .completeOnTimeout(null, LOG_STORE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                        .join();
-            }
+            return log.readContent();
         } catch (IOException e) {
-            LOGGER.warn("Dropping the log of build {}: {}", build, e.toString());
+            return ("mergeq: the worker lost this log: " + e.getMessage() + "\n").getBytes(UTF_8);
         }
     }
 
