@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** A Gitea repository, accessed with the token of an account that has write permission. */
+/** A Gitea repository, accessed with the token of one of its administrators. */
 public final class GiteaHost implements CodeHost {
     private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO);
 

@@ -1,6 +1,7 @@
 package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import io.mergeq.codehost.BranchRules;
@@ -11,6 +12,7 @@ import io.mergeq.codehost.PullRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +34,7 @@ final class GiteaReader {
         this.api = api;
         this.label = label;
         this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api), SETTINGS_MAX_AGE);
-        // Only administrators may read another user's permission, but the possible assignees are the writers.
+        // The possible assignees are the writers, including those whose team has permissions by unit.
         this.writers = Suppliers.memoizeWithExpiration(
                 () -> Json.streamElements(api.repository.getJson("/assignees"))
                         .map(user -> user.path("login").asText())
@@ -59,8 +61,11 @@ final class GiteaReader {
         String headBranch = findHeadBranch(pull);
         List<JsonNode> statuses =
                 headCommit.isEmpty() ? List.of() : api.listPages("/commits/" + headCommit + "/status", "/statuses");
-        PullRequest.LabelEvent labelEvent =
-                open && Json.containsName(pull.path("labels"), label) ? readLabelEvent(number) : null;
+        // Without a page number, Gitea returns the whole timeline.
+        JsonNode timeline = open && Json.containsName(pull.path("labels"), label)
+                ? api.repository.getJson("/issues/" + number + "/timeline")
+                : MissingNode.getInstance();
+        PullRequest.LabelEvent labelEvent = findLabelEvent(timeline);
         return new PullRequest(
                 number,
                 pull.path("html_url").asText(),
@@ -71,7 +76,7 @@ final class GiteaReader {
                 headBranch,
                 headCommit,
                 labelEvent,
-                labelEvent == null ? null : findUnmetRequirement(number, headCommit, headBranch == null, statuses),
+                labelEvent == null ? null : findUnmetRequirement(pull, timeline, statuses),
                 statuses.stream()
                         .filter(GiteaReader::isOwnStatus)
                         .findFirst()
@@ -98,9 +103,9 @@ final class GiteaReader {
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
 
-    private PullRequest.@Nullable LabelEvent readLabelEvent(long number) {
-        // Without a page number, Gitea returns the whole timeline. The body of a label's addition is "1".
-        return Json.streamElements(api.repository.getJson("/issues/" + number + "/timeline"))
+    private PullRequest.@Nullable LabelEvent findLabelEvent(JsonNode timeline) {
+        // The body of a label's addition is "1".
+        return Json.streamElements(timeline)
                 .filter(event -> event.at("/label/name").asText().equals(label)
                         && event.path("body").asText().equals("1"))
                 .max(Comparator.comparingLong(event -> event.path("id").asLong()))
@@ -112,11 +117,11 @@ final class GiteaReader {
                 .orElse(null);
     }
 
-    private @Nullable String findUnmetRequirement(
-            long number, String headCommit, boolean fromFork, List<JsonNode> statuses) {
+    private @Nullable String findUnmetRequirement(JsonNode pull, JsonNode timeline, List<JsonNode> statuses) {
         GiteaRules protection = rules.get();
+        Set<Long> directReviewIds = collectDirectReviewIds(pull, timeline);
         List<BranchRules.Review> reviews = new ArrayList<>();
-        for (JsonNode review : api.listPages("/pulls/" + number + "/reviews")) {
+        for (JsonNode review : api.listPages("/pulls/" + pull.path("number").asLong() + "/reviews")) {
             // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
             if (!review.path("official").asBoolean() || review.path("dismissed").asBoolean()) {
                 continue;
@@ -124,11 +129,12 @@ final class GiteaReader {
             String state = review.path("state").asText();
             String reviewer =
                     review.at("/user/login").asText(review.at("/team/name").asText());
-            if (state.equals("APPROVED") || state.equals("REQUEST_CHANGES")) {
+            boolean approved = state.equals("APPROVED")
+                    && (protection.isKnownApprover(reviewer)
+                            || directReviewIds.contains(review.path("id").asLong()));
+            if (approved || state.equals("REQUEST_CHANGES")) {
                 reviews.add(new BranchRules.Review(
-                        reviewer,
-                        state.equals("APPROVED"),
-                        review.path("commit_id").asText()));
+                        reviewer, approved, review.path("commit_id").asText()));
             } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
                 return "the requested review by " + reviewer + " is missing";
             }
@@ -137,7 +143,22 @@ final class GiteaReader {
                 .filter(status -> !isOwnStatus(status))
                 .map(status -> new BranchRules.Check(status.path("context").asText(), 0, parseState(status)))
                 .toList();
-        return protection.rules().findUnmetRequirement(headCommit, fromFork, reviews, checks);
+        return protection
+                .rules()
+                .findUnmetRequirement(pull.at("/head/sha").asText(), findHeadBranch(pull) == null, reviews, checks);
+    }
+
+    /** Returns the reviews made while the base was the default branch. Others are official by another branch's rule. */
+    private Set<Long> collectDirectReviewIds(JsonNode pull, JsonNode timeline) {
+        Set<Long> ids = new HashSet<>();
+        for (JsonNode event : timeline) {
+            if (event.path("type").asText().equals("change_target_branch")) {
+                ids.clear();
+            } else if (event.path("type").asText().equals("review")) {
+                ids.add(event.path("review_id").asLong());
+            }
+        }
+        return pull.at("/base/ref").asText().equals(getDefaultBranch()) ? ids : Set.of();
     }
 
     private static boolean isOwnStatus(JsonNode status) {

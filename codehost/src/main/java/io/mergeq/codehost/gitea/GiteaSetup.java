@@ -40,14 +40,14 @@ final class GiteaSetup {
     List<SetupRequirement> listRequirements(List<URI> webhookUrls) {
         Stream<SetupRequirement> settings = Stream.of(
                 new SetupRequirement(
-                        botName + " has write permission",
+                        botName + " is an administrator of the repository, to read its branch protection",
                         () -> bot.repository
                                 .findJson("")
                                 .map(repository ->
-                                        repository.at("/permissions/push").asBoolean())
+                                        repository.at("/permissions/admin").asBoolean())
                                 .orElse(false),
                         () -> administrator.repository.sendJson(
-                                "PUT", "/collaborators/" + botName, Map.of("permission", "write"))),
+                                "PUT", "/collaborators/" + botName, Map.of("permission", "admin"))),
                 new SetupRequirement(
                         "the token of " + botName + " has the scopes write:repository and write:issue",
                         () -> hasWriteScope("/statuses/HEAD") && hasWriteScope("/labels"),

@@ -1,6 +1,5 @@
 package io.mergeq.codehost.reconciler;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
@@ -9,6 +8,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
+import io.mergeq.loop.Backoff;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final Map<Long, PullRequest> trackedPullRequests = new ConcurrentHashMap<>();
 
     private final Set<Long> queuedNumbers = ConcurrentHashMap.newKeySet();
-    private final Map<Long, Duration> retryDelays = new ConcurrentHashMap<>();
+    private final Map<Long, Backoff> backoffs = new ConcurrentHashMap<>();
     private Map<Long, String> listedVersions = Map.of();
     private boolean verdictsRecovered;
 
@@ -179,7 +179,7 @@ public final class ReconcilerLoop implements AutoCloseable {
 
     private void scheduleNextRead(long number, Reconciler.Outcome outcome) {
         if (outcome != Reconciler.Outcome.INCOMPLETE) {
-            retryDelays.remove(number);
+            backoffs.remove(number);
         }
         switch (outcome) {
             case WAITING -> work.scheduleNumber(number, pollInterval);
@@ -187,13 +187,11 @@ public final class ReconcilerLoop implements AutoCloseable {
                 queuedNumbers.add(number);
                 work.scheduleNumber(number, pollInterval.multipliedBy(POLLS_PER_QUEUED_READ));
             }
-            case INCOMPLETE ->
-                work.scheduleNumber(
-                        number,
-                        retryDelays.merge(
-                                number,
-                                MIN_RETRY_DELAY,
-                                (delay, unused) -> Comparators.min(delay.multipliedBy(2), pollInterval)));
+            case INCOMPLETE -> {
+                Backoff backoff = backoffs.computeIfAbsent(
+                        number, unused -> new Backoff(MIN_RETRY_DELAY.toMillis(), pollInterval.toMillis()));
+                work.scheduleNumber(number, Duration.ofMillis(backoff.takeDelayMs()));
+            }
             case FINISHED -> trackedPullRequests.remove(number);
         }
         work.releaseNumber(number);

@@ -92,6 +92,28 @@ public final class GiteaServer implements TestHost {
         sendAsUser(ADMINISTRATOR, "PUT", "/collaborators/" + user, Map.of("permission", permission));
     }
 
+    /** Makes {@code main} count only the approvals of a new team, whose only member is {@code user}. */
+    public void restrictApprovers(String user) {
+        JsonNode team = client.sendJson(
+                "POST",
+                "/orgs/wutong/teams",
+                Map.of(
+                        "name",
+                        "approvers",
+                        "includes_all_repositories",
+                        true,
+                        "permission",
+                        "write",
+                        "units_map",
+                        Map.of("repo.code", "write", "repo.pulls", "write")));
+        client.sendJson("PUT", "/teams/" + team.path("id").asLong() + "/members/" + user, null);
+        sendAsUser(
+                ADMINISTRATOR,
+                "PATCH",
+                "/branch_protections/main",
+                Map.of("enable_approvals_whitelist", true, "approvals_whitelist_teams", List.of("approvers")));
+    }
+
     @Override
     public String getCloneUrl() {
         return "http://" + address + "/" + REPOSITORY + ".git";

@@ -1,0 +1,123 @@
+package io.mergeq.codehost.reconciler;
+
+import com.google.common.collect.Maps;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.Token;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A code host whose pull requests a test edits directly, and whose replies can be lost. */
+final class InMemoryCodeHost implements CodeHost {
+    /** An open, approved and labelled pull request from the branch {@code branch-NUMBER}. */
+    static final class State {
+        boolean open = true;
+        String headCommit = "first";
+        PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
+        PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
+        String unmetRequirement;
+        String unmetRequirementAfterRetargeting;
+        CommitStatus status;
+        final Map<String, String> commentsByKey = new HashMap<>();
+    }
+
+    final Map<Long, State> statesByNumber = new HashMap<>();
+    int writeCount;
+
+    /** The write with this number, counted from 1, takes effect and then throws. */
+    int failingWriteNumber;
+
+    @Override
+    public ReadLimits getReadLimits() {
+        return new ReadLimits(1, 1, Duration.ZERO);
+    }
+
+    @Override
+    public String getDefaultBranch() {
+        return "main";
+    }
+
+    @Override
+    public String getGitCredentials() {
+        return "user:password";
+    }
+
+    @Override
+    public Map<Long, String> listLabelledVersions() {
+        return Maps.transformValues(
+                Maps.filterValues(statesByNumber, state -> state.open && state.labelEvent != null),
+                state -> state.headCommit);
+    }
+
+    @Override
+    public synchronized Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
+        return Map.copyOf(Maps.transformEntries(
+                Maps.filterKeys(statesByNumber, numbers::contains),
+                (number, state) -> new PullRequest(
+                        number,
+                        "url",
+                        "title",
+                        state.open,
+                        false,
+                        state.base,
+                        "branch-" + number,
+                        state.headCommit,
+                        state.open ? state.labelEvent : null,
+                        state.unmetRequirement,
+                        state.status)));
+    }
+
+    @Override
+    public void setStatus(PullRequest pullRequest, CommitStatus status) {
+        applyWrite(pullRequest.number(), state -> state.status = status);
+    }
+
+    @Override
+    public boolean hasSpareWriteCapacity() {
+        return true;
+    }
+
+    @Override
+    public void addCommentOnce(long number, String key, String markdown) {
+        applyWrite(number, state -> state.commentsByKey.putIfAbsent(key, markdown));
+    }
+
+    @Override
+    public void removeLabel(long number) {
+        applyWrite(number, state -> state.labelEvent = null);
+    }
+
+    @Override
+    public void retargetPullRequest(long number) {
+        applyWrite(number, state -> {
+            state.base = new State().base;
+            state.unmetRequirement = state.unmetRequirementAfterRetargeting;
+        });
+    }
+
+    @Override
+    public boolean markMerged(PullRequest pullRequest, String landedCommit) {
+        applyWrite(pullRequest.number(), state -> state.open = false);
+        return true;
+    }
+
+    @Override
+    public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
+        return List.of();
+    }
+
+    private synchronized void applyWrite(long number, Consumer<State> write) {
+        write.accept(statesByNumber.get(number));
+        if (++writeCount == failingWriteNumber) {
+            throw new CodeHostException("the reply was lost");
+        }
+    }
+}

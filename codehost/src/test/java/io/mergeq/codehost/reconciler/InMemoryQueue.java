@@ -1,0 +1,59 @@
+package io.mergeq.codehost.reconciler;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.PullRequestOrigin;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A queue whose verdicts a test decides. */
+final class InMemoryQueue implements PullRequestQueue {
+    final Map<ChangeId, QueueEntry> entriesById = new LinkedHashMap<>();
+
+    void resolveChange(ChangeId id, Verdict verdict) {
+        entriesById.compute(id, (unused, entry) -> new QueueEntry(id, entry.commit(), entry.origin(), verdict));
+    }
+
+    @Override
+    public boolean containsChange(ChangeId id) {
+        return entriesById.containsKey(id);
+    }
+
+    @Override
+    public Optional<QueueEntry> findEntry(ChangeId id) {
+        return Optional.ofNullable(entriesById.get(id));
+    }
+
+    @Override
+    public List<QueueEntry> listPendingEntries() {
+        return entriesById.values().stream().filter(QueueEntry::isPending).toList();
+    }
+
+    @Override
+    public List<QueueEntry> listRecentFinalEntries(int limit) {
+        return entriesById.values().stream().filter(entry -> !entry.isPending()).toList();
+    }
+
+    @Override
+    public Progress readProgress(ChangeId id) {
+        return new Progress("1 build is running.", Instant.parse("2030-01-01T10:02:00Z"));
+    }
+
+    @Override
+    public Optional<String> submitEntry(ChangeId id, String commit, PullRequestOrigin origin, String submitter) {
+        entriesById.putIfAbsent(id, new QueueEntry(id, commit, origin, null));
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean cancelChange(ChangeId id, String actor) {
+        boolean pending = findEntry(id).filter(QueueEntry::isPending).isPresent();
+        if (pending) {
+            resolveChange(id, new Verdict.Cancelled(actor));
+        }
+        return pending;
+    }
+}

@@ -1,0 +1,162 @@
+package io.mergeq.codehost.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.Token;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReconcilerTest {
+    private static final ChangeId FIRST = new ChangeId("pr-1-1");
+    private static final ChangeId CHILD = new ChangeId("pr-2-1");
+    private static final Verdict LANDED = new Verdict.Landed(new BuildId(1), 0, "landed");
+    private static final CodeHostConfig CONFIG = new CodeHostConfig(
+            CodeHostConfig.Type.GITEA,
+            URI.create("https://host.invalid"),
+            "owner/name",
+            "mergeq",
+            URI.create("https://queue.invalid"),
+            Token.generate(),
+            Duration.ofHours(1),
+            new CodeHostCredentials.AccessToken(Token.generate()));
+
+    private final InMemoryCodeHost host = new InMemoryCodeHost();
+    private final InMemoryQueue queue = new InMemoryQueue();
+    private final InMemoryCodeHost.State pullRequest = new InMemoryCodeHost.State();
+    private final PreLandingReview review = new PreLandingReview(host, queue);
+
+    @BeforeEach
+    void queuePullRequest() {
+        host.statesByNumber.put(1L, pullRequest);
+        reconcileAfterFailover(1);
+    }
+
+    @Test
+    void unchangedPullRequestCausesNoFurtherWriteOrChange() {
+        reconcileAfterFailover(1);
+        assertThat(pullRequest.status)
+                .isEqualTo(new CommitStatus(
+                        CommitStatus.State.PENDING,
+                        "Queued, expected to land by 10:05 UTC. 1 build is running.",
+                        "https://queue.invalid/#/changes/pr-1-1"));
+        assertThat(host.writeCount).isOne();
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void failureIsReportedOnceWhicheverReplyIsLostAndOnlyANewLabelRetriesIt(int writeNumber) {
+        queue.resolveChange(
+                FIRST, new Verdict.Failed(FailureReason.BUILD_FAILED, "error\n@everyone", new BuildId(3), null, null));
+        host.failingWriteNumber = host.writeCount + writeNumber;
+        assertThatThrownBy(() -> reconcileAfterFailover(1)).isInstanceOf(CodeHostException.class);
+        reconcileAfterFailover(1);
+
+        assertThat(pullRequest.status.state()).isEqualTo(CommitStatus.State.FAILURE);
+        assertThat(pullRequest.commentsByKey.values())
+                .singleElement()
+                .asString()
+                .contains("\n\n    error\n    @everyone\n", "build b3");
+        assertThat(pullRequest.labelEvent).isNull();
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+
+        pullRequest.labelEvent = new PullRequest.LabelEvent("2", "mei", true);
+        reconcileAfterFailover(1);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST, new ChangeId("pr-1-2"));
+    }
+
+    @Test
+    void commitsPushedDuringTheLandingAreNotMarkedMerged() {
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.headCommit = "second";
+        reconcileAfterFailover(1);
+        assertThat(pullRequest.open).isTrue();
+        assertThat(pullRequest.commentsByKey.values())
+                .singleElement()
+                .asString()
+                .contains("did not land");
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void newLeaderMarksALandedPullRequestMergedEvenWithoutItsLabel() {
+        queue.resolveChange(FIRST, LANDED);
+        pullRequest.labelEvent = null;
+        try (ReconcilerLoop unused = ReconcilerLoop.start(host, queue, CONFIG)) {
+            await().until(() -> !host.readPullRequests(List.of(1L)).get(1L).open());
+        }
+    }
+
+    @Test
+    void childLandsOnlyAfterItsParentAndWithTheDefaultBranchAsItsBase() {
+        InMemoryCodeHost.State child = openChild(false);
+        assertThat(review.findBlockedChanges(List.of(FIRST, CHILD))).containsExactly(CHILD);
+        assertThat(child.base.name()).isEqualTo("branch-1");
+
+        queue.resolveChange(FIRST, LANDED);
+        assertThat(review.findBlockedChanges(List.of(CHILD))).isEmpty();
+        assertThat(child.base.name()).isEqualTo("main");
+    }
+
+    @Test
+    void childIsCancelledIfItsNewBaseRequiresMore() {
+        openChild(false).unmetRequirementAfterRetargeting = "a code owner's review is missing";
+        queue.resolveChange(FIRST, LANDED);
+        assertChildIsWithdrawn();
+    }
+
+    @Test
+    void childIsCancelledIfItsParentLeftTheQueueDuringItsSubmission() {
+        openChild(false);
+        queue.cancelChange(FIRST, "mei");
+        assertChildIsWithdrawn();
+    }
+
+    @Test
+    void pullRequestAgainstAProtectedBranchIsNotPartOfAStack() {
+        assertThat(openChild(true).status.description()).contains("targets branch-1");
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void changeWithoutAPullRequestCannotLand() {
+        host.statesByNumber.clear();
+        List<ChangeId> changes = List.of(FIRST, new ChangeId("branch"));
+        assertThat(review.findBlockedChanges(changes)).containsAll(changes);
+    }
+
+    private void assertChildIsWithdrawn() {
+        assertThat(review.findBlockedChanges(List.of(CHILD))).containsExactly(CHILD);
+        assertThat(queue.entriesById.get(CHILD).isWithdrawn()).isTrue();
+    }
+
+    private InMemoryCodeHost.State openChild(boolean baseProtected) {
+        InMemoryCodeHost.State child = new InMemoryCodeHost.State();
+        child.base = new PullRequest.BaseBranch("branch-1", pullRequest.headCommit, baseProtected);
+        host.statesByNumber.put(2L, child);
+        reconcileAfterFailover(2);
+        return child;
+    }
+
+    private void reconcileAfterFailover(long number) {
+        new Reconciler(host, queue, CONFIG)
+                .reconcilePullRequest(
+                        number, host.readPullRequests(List.of(number)).get(number));
+    }
+}
