@@ -30,9 +30,11 @@ final class HistoryBuffer implements AutoCloseable {
     private static final long MAX_BYTES = 64 << 20;
 
     private static final int FLUSHES_PER_CAPACITY = 32;
+private static final int SEQUENCE_ENTRY_BYTES = 256;
 
     private final FinalChangeTable changeTable;
     private final EventTable eventTable;
+private final SequenceTable sequenceTable;
     private final int capacity;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
             .setNameFormat("mergeq-history")
@@ -40,7 +42,8 @@ final class HistoryBuffer implements AutoCloseable {
             .build());
     private final RetainedItems<ChangeId, FinalChange> changesById;
     private final RetainedItems<Long, LoggedEvent> eventsBySequence;
-    private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
+    private final RetainedItems<Long, ChangeId> idsBySequence;
+private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
     private final AtomicLong pendingBytes = new AtomicLong();
 
     private volatile HistoryPosition position = new HistoryPosition(0, 0);
@@ -54,10 +57,12 @@ final class HistoryBuffer implements AutoCloseable {
      * Creates a buffer that delays at most {@code capacity} writes, and retains as many written changes and events. With
      * a {@code capacity} of 0, the adding thread writes at once and no thread is started.
      */
-    HistoryBuffer(FinalChangeTable changeTable, EventTable eventTable, int capacity) {
+    HistoryBuffer(FinalChangeTable changeTable, EventTable eventTable, SequenceTable sequenceTable, int capacity) {
         this.changeTable = changeTable;
         this.eventTable = eventTable;
-        this.capacity = capacity;
+        this.sequenceTable = sequenceTable;
+this.capacity = capacity;
+this.idsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
         this.changesById = new RetainedItems<>(capacity, MAX_BYTES);
         this.eventsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
     }
@@ -98,7 +103,13 @@ final class HistoryBuffer implements AutoCloseable {
         position = new HistoryPosition(previous.finalChangeCount(), sequence);
     }
 
-    /** Returns the change, or null if it is in the table or not final. */
+    void addSequence(long sequence, ChangeId id) {
+idsBySequence.addItem(sequence, id);
+addWrite(SEQUENCE_ENTRY_BYTES, () -> { sequenceTable.addSequence(sequence, id); idsBySequence.recordWrite(sequence, SEQUENCE_ENTRY_BYTES); }); }
+
+ChangeId getChangeId(long sequence) { ChangeId id = idsBySequence.findItem(sequence); return id != null ? id : sequenceTable.getChangeId(sequence); }
+
+/** Returns the change, or null if it is in the table or not final. */
     @Nullable
     FinalChange findChange(ChangeId id) {
         return changesById.findItem(id);

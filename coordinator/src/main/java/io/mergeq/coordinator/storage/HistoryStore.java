@@ -35,7 +35,7 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         this.changes = new FinalChangeTable(store);
         this.events = new EventTable(store, changes, retainedEventCount);
         this.sequences = new SequenceTable(store);
-        this.buffer = new HistoryBuffer(changes, events, bufferCapacity);
+        this.buffer = new HistoryBuffer(changes, events, sequences, bufferCapacity);
     }
 
     @Override
@@ -56,14 +56,14 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     @Override
     public ChangeId getChangeId(long sequence) {
         try (Access unused = acquireSharedAccess()) {
-            return sequences.getChangeId(sequence);
+            return buffer.getChangeId(sequence);
         }
     }
 
     @Override
     public void addSequence(long sequence, ChangeId id) {
         try (Access unused = acquireSharedAccess()) {
-            sequences.addSequence(sequence, id);
+            buffer.addSequence(sequence, id);
         }
     }
 
