@@ -23,7 +23,11 @@ public final class ControlClient {
     }
 
     public QueueSummary pauseLanding(String reason) {
-        return sendControl("/v1/queue/pause", new PauseRequest(reason));
+        return sendControl("/v1/queue/pause", new PauseRequest(reason, null));
+    }
+
+    public QueueSummary pauseLandingExceptUrgent(String reason) {
+        return sendControl("/v1/queue/pause", new PauseRequest(reason, true));
     }
 
     public QueueSummary resumeLanding() {

@@ -15,8 +15,13 @@ public final class PauseCommand extends AbstractControlCommand {
             description = "Why, as 'mergeq status' shows it to every user.")
     private String reason = "";
 
+    @Option(names = "--allow-urgent", description = "Let urgent changes and their stack ancestors land.")
+    private boolean allowUrgent;
+
     @Override
     QueueSummary applyControl(QueueClient client) {
-        return client.getControls().pauseLanding(reason);
+        return allowUrgent
+                ? client.getControls().pauseLandingExceptUrgent(reason)
+                : client.getControls().pauseLanding(reason);
     }
 }

@@ -7,12 +7,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq urgent}. */
-@Command(name = "urgent", description = "Fund a pending change, and the changes that block it, first.")
+@Command(name = "urgent", description = "Move a pending change and its stack ancestors ahead of the others.")
 public final class UrgentCommand extends AbstractControlCommand {
     @Parameters(paramLabel = "ID", description = "The change.")
     private String id = "";
 
-    @Option(names = "--clear", description = "Give the change normal priority again.")
+    @Option(names = "--clear", description = "Move the change back to its original position.")
     private boolean clear;
 
     @Override

@@ -21,11 +21,11 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        addControl(
-                router,
-                "/v1/queue/pause",
-                call -> new Command.PauseLanding(
-                        call.readBody(PauseRequest.class).reason(), call.getUserName()));
+        addControl(router, "/v1/queue/pause", call -> {
+            PauseRequest request = call.readBody(PauseRequest.class);
+            return new Command.PauseLanding(
+                    request.reason(), call.getUserName(), Boolean.TRUE.equals(request.allowUrgent()));
+        });
         addControl(router, "/v1/queue/resume", call -> new Command.ResumeLanding(call.getUserName()));
         addControl(
                 router,

@@ -30,11 +30,11 @@ final class HistoryBuffer implements AutoCloseable {
     private static final long MAX_BYTES = 64 << 20;
 
     private static final int FLUSHES_PER_CAPACITY = 32;
-private static final int SEQUENCE_ENTRY_BYTES = 256;
+    private static final int SEQUENCE_ENTRY_BYTES = 256;
 
     private final FinalChangeTable changeTable;
     private final EventTable eventTable;
-private final SequenceTable sequenceTable;
+    private final SequenceTable sequenceTable;
     private final int capacity;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
             .setNameFormat("mergeq-history")
@@ -43,7 +43,7 @@ private final SequenceTable sequenceTable;
     private final RetainedItems<ChangeId, FinalChange> changesById;
     private final RetainedItems<Long, LoggedEvent> eventsBySequence;
     private final RetainedItems<Long, ChangeId> idsBySequence;
-private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
+    private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
     private final AtomicLong pendingBytes = new AtomicLong();
 
     private volatile HistoryPosition position = new HistoryPosition(0, 0);
@@ -61,8 +61,8 @@ private final Queue<Write> pendingWrites = new LinkedBlockingQueue<>();
         this.changeTable = changeTable;
         this.eventTable = eventTable;
         this.sequenceTable = sequenceTable;
-this.capacity = capacity;
-this.idsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
+        this.capacity = capacity;
+        this.idsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
         this.changesById = new RetainedItems<>(capacity, MAX_BYTES);
         this.eventsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
     }
@@ -104,12 +104,19 @@ this.idsBySequence = new RetainedItems<>(capacity, MAX_BYTES);
     }
 
     void addSequence(long sequence, ChangeId id) {
-idsBySequence.addItem(sequence, id);
-addWrite(SEQUENCE_ENTRY_BYTES, () -> { sequenceTable.addSequence(sequence, id); idsBySequence.recordWrite(sequence, SEQUENCE_ENTRY_BYTES); }); }
+        idsBySequence.addItem(sequence, id);
+        addWrite(SEQUENCE_ENTRY_BYTES, () -> {
+            sequenceTable.addSequence(sequence, id);
+            idsBySequence.recordWrite(sequence, SEQUENCE_ENTRY_BYTES);
+        });
+    }
 
-ChangeId getChangeId(long sequence) { ChangeId id = idsBySequence.findItem(sequence); return id != null ? id : sequenceTable.getChangeId(sequence); }
+    ChangeId getChangeId(long sequence) {
+        ChangeId id = idsBySequence.findItem(sequence);
+        return id != null ? id : sequenceTable.getChangeId(sequence);
+    }
 
-/** Returns the change, or null if it is in the table or not final. */
+    /** Returns the change, or null if it is in the table or not final. */
     @Nullable
     FinalChange findChange(ChangeId id) {
         return changesById.findItem(id);

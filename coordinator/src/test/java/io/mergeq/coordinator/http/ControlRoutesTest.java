@@ -3,6 +3,9 @@ package io.mergeq.coordinator.http;
 import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.ChangeFilter;
+import io.mergeq.api.ChangePage;
+import io.mergeq.api.ChangeState;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.client.ControlClient;
@@ -10,6 +13,9 @@ import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +63,30 @@ class ControlRoutesTest {
 
         assertThat(server.client.getQueueSummary().budget()).isEqualTo(2);
         assertThat(controls.listControls(null, 5).events()).hasSize(2);
+    }
+
+    @Test
+    void urgentChangesAreListedFirstAcrossPages() {
+        ControlClient administrator = server.createClient("admin").getControls();
+        Stream.of("a", "b", "c").forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "t")));
+
+        assertThat(administrator
+                        .pauseLandingExceptUrgent("incident")
+                        .landingPause()
+                        .allowUrgent())
+                .isTrue();
+        administrator.setChangeUrgent("c", true);
+        administrator.setChangeUrgent("b", true);
+
+        List<String> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            ChangePage page = server.client.listChanges(new ChangeFilter(ChangeState.PENDING, null, null), cursor, 1);
+            page.changes().forEach(change -> ids.add(change.id()));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        assertThat(ids).containsExactly("b", "c", "a");
+        assertThat(server.client.getChange("a").dependencies()).containsExactly("b", "c");
     }
 
     @ParameterizedTest

@@ -25,7 +25,7 @@ class HistoryMemoryTest {
     private final EventTable eventTable = new EventTable(store, table, 100);
 
     @AutoClose
-    private final HistoryBuffer buffer = new HistoryBuffer(table, eventTable, 4_096);
+    private final HistoryBuffer buffer = new HistoryBuffer(table, eventTable, new SequenceTable(store), 4_096);
 
     @BeforeEach
     void addLargeChanges() {
