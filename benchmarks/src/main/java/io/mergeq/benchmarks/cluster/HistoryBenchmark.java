@@ -98,7 +98,7 @@ public final class HistoryBenchmark implements Callable<Integer> {
     }
 
     /** The class histogram follows a full collection, and ends with the total bytes. */
-    private static void printLiveHeap(String name, ProcessHandle process) throws IOException {
+    static void printLiveHeap(String name, ProcessHandle process) throws IOException {
         Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
         Process histogram =
                 new ProcessBuilder(jcmd.toString(), Long.toString(process.pid()), "GC.class_histogram").start();
