@@ -1,6 +1,7 @@
 package io.mergeq.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator that answered, and the open worker sessions.
@@ -8,6 +9,17 @@ import java.util.List;
  * @param drainedWorkers the drained names, with or without a session
  */
 public record ClusterStatus(NodeStatus node, List<WorkerStatus> workers, List<String> drainedWorkers) {
-    /** One worker session. {@code buildCount} counts its running and cancelling builds. */
-    public record WorkerStatus(String name, int slotCount, int buildCount, boolean suspected, boolean drained) {}
+    /**
+     * One worker session.
+     *
+     * @param buildCount its running and cancelling builds
+     * @param quarantine absent unless the worker gets no builds of changes because its builds keep failing
+     */
+    public record WorkerStatus(
+            String name,
+            int slotCount,
+            int buildCount,
+            boolean suspected,
+            boolean drained,
+            @Nullable FaultStatus quarantine) {}
 }

@@ -4,6 +4,7 @@ import io.mergeq.core.MainlineView;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.mainline.QueueMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public record MainlineStatus(
         @Nullable Breakage breakage,
         @Nullable MainlineRewrite lastRewrite,
         @Nullable String remoteError) {
-    /** What builds of the mainline alone have shown since the latest direct push. */
+    /** What builds of the mainline alone have shown. */
     public enum Health {
         HEALTHY,
         UNVERIFIED,
@@ -30,19 +31,21 @@ public record MainlineStatus(
     }
 
     /** The failed build of the mainline alone. */
-    public record Breakage(String commit, String build, List<String> targets) {}
+    public record Breakage(@Nullable String commit, String build, List<String> targets) {}
 
-    /** Returns the status of {@code mainline}, or null for a queue without a repository. */
+    /** Returns the status of {@code mainline}, or null for a queue without a repository whose mainline is not broken. */
     public static @Nullable MainlineStatus of(MainlineView mainline) {
-        if (mainline.getCommit() == null && mainline.getRemoteError() == null) {
+        if (mainline.getMode() == QueueMode.SIMULATED
+                && mainline.getBreakage() == null
+                && mainline.getRemoteError() == null) {
             return null;
         }
         MainlineBreakage breakage = mainline.getBreakage();
         LandingIntent intent = mainline.getIntent();
-        Health unverifiedHealth = breakage == null ? Health.UNVERIFIED : Health.BROKEN;
+        Health unbrokenHealth = mainline.isVerified() ? Health.HEALTHY : Health.UNVERIFIED;
         return new MainlineStatus(
                 mainline.getCommit(),
-                mainline.isVerified() ? Health.HEALTHY : unverifiedHealth,
+                breakage == null ? unbrokenHealth : Health.BROKEN,
                 mainline.getHeldChanges().size(),
                 intent == null ? 0 : intent.members().size(),
                 breakage == null

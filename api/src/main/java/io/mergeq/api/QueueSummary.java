@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param controlVersion the number of control requests applied
  * @param workerSlotCount the slots of all open worker sessions
  * @param landingPause absent unless landing is paused
- * @param mainline absent without a repository
+ * @param mainline absent without a repository, unless the mainline is broken
+ * @param outage absent unless every build fails
  * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
  */
 public record QueueSummary(
@@ -27,7 +28,9 @@ public record QueueSummary(
         int runningBuildCount,
         int cancellingBuildCount,
         int workerCount,
+        int quarantinedWorkerCount,
         long workerSlotCount,
         @Nullable LandingPause landingPause,
         @Nullable MainlineStatus mainline,
+        @Nullable FaultStatus outage,
         long eventCursor) {}

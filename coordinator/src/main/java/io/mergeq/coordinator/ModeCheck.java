@@ -3,6 +3,7 @@ package io.mergeq.coordinator;
 import io.mergeq.config.ConfigException;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.mainline.QueueMode;
 
 /**
  * Stops a coordinator whose {@code repository} setting contradicts the queue. A queue lands on git once it has recorded a
@@ -27,7 +28,7 @@ final class ModeCheck {
     /** Throws a {@link ConfigException} on a mismatch. Until the store has caught up, a mainline commit may still follow. */
     void checkState() {
         QueueView queue = store.getView();
-        boolean landsOnGit = queue.getMainline().getCommit() != null;
+        boolean landsOnGit = queue.getMainline().getMode() == QueueMode.GIT;
         if (landsOnGit && !hasRepository) {
             throw new ConfigException(
                     "repository.url is missing, but this cluster lands on git; restore the field, or create a new cluster");

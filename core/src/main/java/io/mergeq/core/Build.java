@@ -89,6 +89,13 @@ public final class Build {
         }
     }
 
+    /** Returns whether {@code other}, a build of the same head, made the same assumptions, none of them wrong so far. */
+    boolean hasSamePath(Build other) {
+        return !record.isContradicted()
+                && !other.record.isContradicted()
+                && getOmittedDependencies().equals(other.getOmittedDependencies());
+    }
+
     void recordCancelRequest(CancelReason reason) {
         record = new BuildRecord(record.spec(), reason, record.completion(), record.contradictedTargets());
     }

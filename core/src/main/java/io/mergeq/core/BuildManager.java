@@ -19,6 +19,7 @@ import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,12 +39,24 @@ final class BuildManager {
         if (state.ledger.getFreeSlotCount() == 0) {
             throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a build of " + head);
         }
+        requirePlannedChange(head);
         BuildPath path = BuildPath.resolveCommand(state, head, command);
-        chargeBuild(head, path, getAvoidedWorkers(head, findSamePathBuilds(head, path)));
+        chargeBuild(head, path, state.ledger.chooseSession(getAvoidedWorkers(head, findSamePathBuilds(head, path))));
     }
 
-    Build fundMainlineCheck(List<String> targets) {
-        return chargeBuild(PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, Set.of());
+    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. No dependency affects its target. */
+    void fundConfirmation(PendingChange head, WorkerSession session) {
+        BuildPath path = new BuildPath(
+                head.hasDependencies() ? BuildKind.PROBE : BuildKind.SPECULATIVE,
+                head.getPendingAncestors(),
+                List.of());
+        if (head.runningBuilds.stream().noneMatch(path::matchesBuild)) {
+            chargeBuild(head, path, session);
+        }
+    }
+
+    Build fundMainlineCheck(List<String> targets, WorkerSession session) {
+        return chargeBuild(PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, session);
     }
 
     void preemptBuild(BuildId id) throws CommandRejectedException {
@@ -51,11 +64,39 @@ final class BuildManager {
         if (build.getKind() == BuildKind.MAINLINE_CHECK) {
             throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
         }
+        requirePlannedChange(build.getHead());
+        if (state.ledger.isFundingPaused()) {
+            throw new CommandRejectedException(NO_FREE_SLOT, "no build can replace build " + id + " during an outage");
+        }
         requestCancel(build, CancelReason.PREEMPTED);
+    }
+
+    /** Discards the failures of all pending changes that {@code filter} selects. */
+    void discardFailures(Predicate<BuildFailure> filter) {
+        state.getPendingChanges().forEach(head -> discardFailures(head, filter));
+    }
+
+    void discardFailures(PendingChange head, Predicate<BuildFailure> filter) {
+        List<Build> failedBuilds = BuildFailure.listFailures(head).stream()
+                .filter(filter)
+                .map(BuildFailure::build)
+                .toList();
+        if (head.resolved || failedBuilds.isEmpty()) {
+            return;
+        }
+        for (Build build : failedBuilds) {
+            head.removeBuild(build);
+            build.recordCancelRequest(CancelReason.INVALIDATED);
+            head.addBuild(build);
+        }
+        head.deferredFailure = null;
+        state.events.add(new AttributionEvent.FailuresDiscarded(
+                head.getId(), failedBuilds.stream().map(Build::getId).toList()));
     }
 
     /** Cancels the running builds of {@code head}, and discards the results of all its builds. */
     void invalidateBuilds(PendingChange head) {
+        head.deferredFailure = null;
         for (Build build : List.copyOf(head.runningBuilds)) {
             requestCancel(build, CancelReason.INVALIDATED);
         }
@@ -65,9 +106,8 @@ final class BuildManager {
         finishedBuilds.forEach(head::addBuild);
     }
 
-    private Build chargeBuild(PendingChange head, BuildPath path, Set<String> avoidedWorkers) {
+    private Build chargeBuild(PendingChange head, BuildPath path, WorkerSession session) {
 
-        WorkerSession session = state.ledger.chooseSession(avoidedWorkers);
         BuildSpec spec = new BuildSpec(
                 new BuildId(state.nextBuildId++),
                 head.getId(),
@@ -88,7 +128,9 @@ final class BuildManager {
         head.addBuild(build);
         state.graph.omissions.addBuild(build);
         state.ledger.chargeSlot(build);
-        state.events.add(new QueueEvent.BuildFunded(spec));
+        boolean listsTargets = path.kind() == BuildKind.MAINLINE_CHECK && state.rulesVersion >= RulesVersion.V2;
+        state.events.add(
+                new QueueEvent.BuildFunded(spec, listsTargets ? head.getSpec().targets() : List.of()));
         return build;
     }
 
@@ -181,11 +223,19 @@ final class BuildManager {
         return builds;
     }
 
-    /** Returns the workers that run the same path or have lost a build of {@code head}. */
-    private static Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
+    private static void requirePlannedChange(PendingChange head) throws CommandRejectedException {
+        if (head.isFailureDeferred() && !head.resolved) {
+            throw new CommandRejectedException(INVALID_PATH, "the failure of change " + head + " is being confirmed");
+        }
+    }
+
+    /** Returns the workers that run the same path, or on which a build of {@code head} was lost or has failed. */
+    private Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
         Stream<Build> lostBuilds = head.inconclusiveBuilds.stream()
                 .filter(build -> build.getRecord().result() == BuildResult.LOST);
-        return Stream.concat(samePathBuilds.stream(), lostBuilds)
+        Stream<Build> failedBuilds = head.conclusiveBuilds.stream()
+                .filter(build -> state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build));
+        return Stream.concat(samePathBuilds.stream(), Stream.concat(lostBuilds, failedBuilds))
                 .map(build -> build.getSpec().workerName())
                 .collect(Collectors.toSet());
     }

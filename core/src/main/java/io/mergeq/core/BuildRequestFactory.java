@@ -1,8 +1,10 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
@@ -46,6 +48,11 @@ final class BuildRequestFactory {
 
     /** Puts the prioritized dependencies first and the head last. The other changes are in order of sequence. */
     private List<BuildRequest.TreeChange> listTreeChanges(BuildSpec build) {
+        AttributionCheck check = state.attribution.runningChecks.get(build.id());
+        if (check != null && state.mainline.getMode() == QueueMode.SIMULATED) {
+            return List.of(Objects.requireNonNull(state.findSubmission(check.trigger()))
+                    .toTreeChange());
+        }
         List<BuildRequest.TreeChange> changes = new ArrayList<>();
         Set<ChangeId> visitedIds = new HashSet<>();
         for (List<ChangeId> segment : build.assumesLanded().listIdSegments(state)) {

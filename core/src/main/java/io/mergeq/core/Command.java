@@ -112,7 +112,39 @@ public sealed interface Command {
         }
     }
 
-    /** Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. */
+    /**
+     * Sets how many matching passes {@code change} needs, against an intermittent defect. While it has fewer, it does not land,
+     * and its passes do not override its failures.
+     */
+    record RequirePasses(ChangeId change, int passCount) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V2;
+        }
+    }
+
+    /** Does what has become due with time alone: see {@link AttributionView#getNextTimerAtMs}. */
+    record AdvanceTime() implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V2;
+        }
+    }
+
+    /**
+     * Fails a change for which {@link VerdictRules#findConfirmedFailure} finds evidence. Until other causes are ruled out, the
+     * failure is {@linkplain PendingChange#isFailureDeferred deferred}.
+     */
     record FailChange(ChangeId change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates)
             implements Command {
         public FailChange {

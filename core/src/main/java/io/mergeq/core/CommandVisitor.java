@@ -20,6 +20,10 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.FailChange command) throws X;
 
+    void visit(Command.RequirePasses command) throws X;
+
+    void visit(Command.AdvanceTime command) throws X;
+
     void visit(Command.OpenSession command) throws X;
 
     void visit(Command.SetSessionSuspected command) throws X;

@@ -96,7 +96,10 @@ final class HoldManager {
         return switch (Objects.requireNonNull(change.holdReason)) {
             case PARENT_HELD, GRAPH_EXTENDED -> true;
             case REWRITE_CONFLICT -> false;
-            case MAINLINE_BROKEN, MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
+            case MAINLINE_BROKEN ->
+                state.mainline.isVerified()
+                        && !state.attribution.hasBreakageOn(change.getSpec().targets());
+            case MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
         };
     }
 

@@ -7,6 +7,7 @@ import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -64,7 +65,8 @@ final class MainlineChecker {
         if (mainline.breakage == null || mainline.unverifiedTargets.intersects(mainline.modifiedTargets.toList())) {
             mainline.pushedTargets.clear();
             mainline.modifiedTargets.clear();
-            mainline.check = builds.fundMainlineCheck(mainline.unverifiedTargets.toList());
+            mainline.check =
+                    builds.fundMainlineCheck(mainline.unverifiedTargets.toList(), state.ledger.chooseSession(Set.of()));
         }
     }
 

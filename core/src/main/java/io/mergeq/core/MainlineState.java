@@ -4,6 +4,7 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineRewrite;
 import io.mergeq.core.mainline.MainlineSnapshot;
+import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,17 @@ final class MainlineState implements MainlineView {
     @Nullable
     String remoteError;
 
+    private final AttributionState attribution;
+
+    MainlineState(AttributionState attribution) {
+        this.attribution = attribution;
+    }
+
+    @Override
+    public QueueMode getMode() {
+        return commit == null ? QueueMode.SIMULATED : QueueMode.GIT;
+    }
+
     @Override
     public @Nullable String getCommit() {
         return commit;
@@ -75,7 +87,7 @@ final class MainlineState implements MainlineView {
 
     @Override
     public @Nullable MainlineBreakage getBreakage() {
-        return breakage;
+        return breakage != null ? breakage : attribution.breakage;
     }
 
     @Override

@@ -3,12 +3,16 @@ package io.mergeq.core;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineRewrite;
+import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to what the queue knows about the git remote. */
 public interface MainlineView {
+    /** Returns the mode, which is {@link QueueMode#GIT} from the first reading of a remote on. */
+    QueueMode getMode();
+
     /** Returns the tip, or null if there is no repository or no leader has read it yet. */
     @Nullable
     String getCommit();

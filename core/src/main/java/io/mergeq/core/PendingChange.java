@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
@@ -58,6 +59,10 @@ public final class PendingChange {
     @Nullable
     HoldReason holdReason;
 
+    @Nullable
+    DeferredFailure deferredFailure;
+
+    int requiredPassCount = 1;
     int fundedBuildCount;
     boolean urgent;
     boolean prioritized;
@@ -114,6 +119,16 @@ public final class PendingChange {
     /** Returns why the change is held, or null while it is in the graph. */
     public @Nullable HoldReason getHoldReason() {
         return holdReason;
+    }
+
+    /** Returns whether the state machine is confirming a failure of this change. It then funds the change's builds itself. */
+    public boolean isFailureDeferred() {
+        return deferredFailure != null;
+    }
+
+    /** Returns the number of matching passes that the change needs to land: see {@link Command.RequirePasses}. */
+    public int getRequiredPassCount() {
+        return requiredPassCount;
     }
 
     public boolean isUrgent() {

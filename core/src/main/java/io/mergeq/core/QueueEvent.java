@@ -8,6 +8,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable output of the state machine. No event reaches a {@link Payload}. */
@@ -16,6 +17,9 @@ public sealed interface QueueEvent {
 
     /** The events about a git remote, which {@link MainlineEvent} declares. */
     sealed interface RepositoryEvent extends QueueEvent permits MainlineEvent {}
+
+    /** The events about the cause of failed builds, which {@link AttributionEvent} declares. */
+    sealed interface FailureEvent extends QueueEvent permits AttributionEvent {}
 
     record QueueInitialized(int budget) implements QueueEvent {
         @Override
@@ -48,7 +52,12 @@ public sealed interface QueueEvent {
         }
     }
 
-    record BuildFunded(BuildSpec build) implements QueueEvent {
+    /** {@code checkTargets} are the targets of a check of the mainline. They are empty under {@link RulesVersion#V1}. */
+    record BuildFunded(BuildSpec build, List<String> checkTargets) implements QueueEvent {
+        public BuildFunded(BuildSpec build) {
+            this(build, List.of());
+        }
+
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

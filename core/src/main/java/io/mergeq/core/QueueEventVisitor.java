@@ -33,4 +33,6 @@ public interface QueueEventVisitor {
     void visit(QueueEvent.UrgencyChanged event);
 
     void visit(MainlineEvent event);
+
+    void visit(AttributionEvent event);
 }

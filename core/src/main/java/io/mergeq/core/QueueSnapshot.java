@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.AttributionSnapshot;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
@@ -35,6 +36,7 @@ public record QueueSnapshot(
         List<SessionId> closedSessions,
         List<String> drainedWorkers,
         MainlineSnapshot mainline,
+        AttributionSnapshot attribution,
         List<Change> changes,
         List<BuildRecord> orphanedBuilds) {
     /** One pending change. The order of {@code builds} is significant. */
@@ -54,7 +56,7 @@ public record QueueSnapshot(
         return new QueueSnapshot(
                 rulesVersion,
                 initialized,
-                controlLog,
+                new ControlLog(Math.max(minBuildId, controlLog.version() + 1), List.of()),
                 timeMs,
                 nextSequence,
                 Math.max(minBuildId, nextBuildId),
@@ -66,6 +68,7 @@ public record QueueSnapshot(
                 List.of(),
                 drainedWorkers,
                 mainline,
+                attribution,
                 changes,
                 orphanedBuilds);
     }

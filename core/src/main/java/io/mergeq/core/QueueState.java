@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class QueueState implements QueueView {
     final DependencyGraph graph = new DependencyGraph();
     final SlotLedger ledger = new SlotLedger();
-    final MainlineState mainline = new MainlineState();
+    final AttributionState attribution = new AttributionState();
+    final MainlineState mainline = new MainlineState(attribution);
 
     final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
     final ChangeHistory history;
@@ -182,6 +183,24 @@ final class QueueState implements QueueView {
                 change.landedReferrers.add(landed.spec().id());
             }
         }
+    }
+
+    @Override
+    public AttributionView getAttribution() {
+        return attribution;
+    }
+
+    /** Returns whether {@code dueAtMs} has been reached, and otherwise sets a timer for it. */
+    boolean isTimerDue(long dueAtMs) {
+        if (dueAtMs > timeMs) {
+            attribution.nextTimerAtMs = Math.min(attribution.nextTimerAtMs, dueAtMs);
+        }
+        return dueAtMs <= timeMs;
+    }
+
+    /** Off until the planners handle checks of the mainline and deferred failures. */
+    boolean attributesFailures() {
+        return rulesVersion > RulesVersion.V2;
     }
 
     void addPendingSubmission(Submission submission) {

@@ -24,6 +24,7 @@ public final class QueueStateMachine implements SubmissionView {
     private final VerdictManager verdicts;
     private final SubmissionManager submissions;
     private final BranchSubmissionManager branches;
+    private final FailureAttributor attributor;
     private final SessionManager sessions;
     private final ControlManager controls;
     private final BuildRequestFactory buildRequests;
@@ -47,7 +48,8 @@ public final class QueueStateMachine implements SubmissionView {
         this.verdicts = new VerdictManager(state, builds);
         this.submissions = new SubmissionManager(state, verdicts);
         this.branches = new BranchSubmissionManager(state, submissions, verdicts);
-        this.sessions = new SessionManager(state, builds, verdicts);
+        this.attributor = new FailureAttributor(state, builds, verdicts);
+        this.sessions = new SessionManager(state, builds, verdicts, attributor);
         this.controls = new ControlManager(state, verdicts);
         this.buildRequests = new BuildRequestFactory(state);
         this.checker = new MainlineChecker(state, builds, verdicts.getHolds());
@@ -107,6 +109,7 @@ public final class QueueStateMachine implements SubmissionView {
         checker.concludeFinishedCheck();
         verdicts.evaluateScheduledChanges();
         checker.fundDueCheck();
+        attributor.fundDueBuilds();
         List<QueueEvent> events = List.copyOf(state.events);
         state.events.clear();
         return new Transition(state.timeMs, events, null);
@@ -142,6 +145,14 @@ public final class QueueStateMachine implements SubmissionView {
         public void visit(Command.FailChange fail) throws CommandRejectedException {
             verdicts.failChange(fail);
         }
+
+        @Override
+        public void visit(Command.RequirePasses requirement) throws CommandRejectedException {
+            verdicts.requirePasses(requirement);
+        }
+
+        @Override
+        public void visit(Command.AdvanceTime advance) {}
 
         @Override
         public void visit(Command.CancelChange cancel) throws CommandRejectedException {

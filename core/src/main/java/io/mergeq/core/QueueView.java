@@ -58,6 +58,8 @@ public interface QueueView extends SequenceIndex {
 
     MainlineView getMainline();
 
+    AttributionView getAttribution();
+
     /** Returns the heap that a coordinator needs for the pending and held changes, without their builds. */
     long estimatePendingBytes();
 

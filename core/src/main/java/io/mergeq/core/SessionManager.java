@@ -20,11 +20,13 @@ final class SessionManager {
     private final QueueState state;
     private final BuildManager builds;
     private final VerdictManager verdicts;
+    private final FailureAttributor attributor;
 
-    SessionManager(QueueState state, BuildManager builds, VerdictManager verdicts) {
+    SessionManager(QueueState state, BuildManager builds, VerdictManager verdicts, FailureAttributor attributor) {
         this.state = state;
         this.builds = builds;
         this.verdicts = verdicts;
+        this.attributor = attributor;
     }
 
     void openSession(Command.OpenSession command) throws CommandRejectedException {
@@ -71,8 +73,10 @@ final class SessionManager {
                 BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
         for (Build build : state.ledger.getSessionBuilds(id)) {
             finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs);
+            attributor.recordResult(build, /* isWorkerError= */ false);
         }
         state.ledger.removeSession(id);
+        attributor.recordSessionClosed(session.workerName());
         state.events.add(new QueueEvent.SessionClosed(session));
     }
 
@@ -83,6 +87,7 @@ final class SessionManager {
                     UNKNOWN_BUILD, "build " + command.build() + " does not belong to session " + command.session());
         }
         finishBuild(build, command.report(), command.report().result() != BuildResult.CANCELLED);
+        attributor.recordResult(build, command.report().result() == BuildResult.LOST);
     }
 
     private void finishBuild(Build build, BuildReport report, boolean mayBeCausedByBuild) {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,11 +18,12 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Charges and releases slots. A slot is charged only within the budget and only on a session that has one free, is not
- * suspected and is not drained. Only the state machine mutates the ledger.
+ * suspected and is not drained. A quarantined worker gets only checks of the mainline. Only the state machine mutates the ledger.
  */
 public final class SlotLedger {
     private static final Comparator<SessionSlots> MOST_FREE_FIRST = Comparator.<SessionSlots>comparingInt(
@@ -34,6 +36,8 @@ public final class SlotLedger {
     private final NavigableSet<String> drainedWorkers = new TreeSet<>();
     private final Map<BuildKind, Integer> runningCountsByKind = new EnumMap<>(BuildKind.class);
     private final Map<BuildKind, Integer> cancellingCountsByKind = new EnumMap<>(BuildKind.class);
+    private final Set<String> quarantinedWorkers = new HashSet<>();
+    private boolean fundingPaused;
     private long availableSlotCount;
     private int budget;
 
@@ -51,10 +55,16 @@ public final class SlotLedger {
 
     /** Returns the number of builds that can be funded now, given the budget and the workers. */
     public int getFreeSlotCount() {
-        if (sessions.containsKey(SessionId.PREVIOUS_EPOCH)) {
-            return 0;
-        }
-        return (int) Math.min(getEffectiveBudget() - chargedBuilds.size(), availableSlotCount);
+        return fundingPaused ? 0 : (int) Math.min(countUnusedBudget(), availableSlotCount);
+    }
+
+    /** Returns whether an outage suspends the funding and preemption of the builds of changes. */
+    public boolean isFundingPaused() {
+        return fundingPaused;
+    }
+
+    int countUnusedBudget() {
+        return sessions.containsKey(SessionId.PREVIOUS_EPOCH) ? 0 : getEffectiveBudget() - chargedBuilds.size();
     }
 
     /** Returns the running and cancelling builds in funding order. */
@@ -100,7 +110,21 @@ public final class SlotLedger {
 
     /** Returns whether {@code session} gets new builds when it has a free slot. */
     boolean acceptsBuilds(WorkerSession session) {
+        return acceptsChecks(session) && !quarantinedWorkers.contains(session.workerName());
+    }
+
+    private boolean acceptsChecks(WorkerSession session) {
         return !session.suspected() && !drainedWorkers.contains(session.workerName());
+    }
+
+    /** Returns whether a session that {@linkplain #acceptsBuilds accepts builds} has one of {@code workerNames}. */
+    boolean hasActiveWorker(Predicate<String> workerNames) {
+        return sessions.values().stream()
+                .anyMatch(slots -> acceptsBuilds(slots.session) && workerNames.test(slots.session.workerName()));
+    }
+
+    void setFundingPaused(boolean paused) {
+        fundingPaused = paused;
     }
 
     void setBudget(int budget) {
@@ -118,10 +142,18 @@ public final class SlotLedger {
     }
 
     void setWorkerDrained(String workerName, boolean drained) {
-        if (drained) {
-            drainedWorkers.add(workerName);
+        updateWorkerSet(drainedWorkers, workerName, drained);
+    }
+
+    void setWorkerQuarantined(String workerName, boolean quarantined) {
+        updateWorkerSet(quarantinedWorkers, workerName, quarantined);
+    }
+
+    private void updateWorkerSet(Set<String> workerNames, String workerName, boolean isMember) {
+        if (isMember) {
+            workerNames.add(workerName);
         } else {
-            drainedWorkers.remove(workerName);
+            workerNames.remove(workerName);
         }
         for (SessionSlots slots : sessions.values()) {
             removeFromAvailable(slots);
@@ -137,6 +169,34 @@ public final class SlotLedger {
             }
         }
         return availableSessions.first().session;
+    }
+
+    /**
+     * Returns an available session of the first of {@code preferredWorkers} that has an active worker, or else of any worker.
+     * Returns null while those workers are busy.
+     */
+    @Nullable
+    WorkerSession findFreeSession(List<Predicate<String>> preferredWorkers) {
+        Predicate<String> workerNames = preferredWorkers.stream()
+                .filter(this::hasActiveWorker)
+                .findFirst()
+                .orElse(name -> true);
+        return availableSessions.stream()
+                .map(slots -> slots.session)
+                .filter(session -> workerNames.test(session.workerName()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a session of the quarantined worker {@code workerName} that can run a check now. */
+    @Nullable
+    WorkerSession findQuarantinedSession(String workerName) {
+        return sessions.values().stream()
+                .filter(slots -> slots.getFreeCount() > 0)
+                .map(slots -> slots.session)
+                .filter(session -> session.workerName().equals(workerName) && acceptsChecks(session))
+                .findFirst()
+                .orElse(null);
     }
 
     void chargeSlot(Build build) {

@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildState;
@@ -48,6 +49,7 @@ final class SnapshotConverter {
                 List.copyOf(state.closedSessions),
                 List.copyOf(state.ledger.getDrainedWorkers()),
                 state.mainline.createSnapshot(),
+                state.attribution.createSnapshot(state.getPendingAndHeldChanges()),
                 changes,
                 orphanedBuilds);
     }
@@ -71,8 +73,15 @@ final class SnapshotConverter {
         for (QueueSnapshot.Change change : snapshot.changes()) {
             builds.addAll(restoreChange(change, state).getBuilds());
         }
+        state.attribution.restoreSnapshot(snapshot.attribution(), state);
+        state.attribution.quarantines.keySet().forEach(name -> state.ledger.setWorkerQuarantined(name, true));
+        state.ledger.setFundingPaused(state.attribution.isFundingPaused());
         for (BuildRecord record : snapshot.orphanedBuilds()) {
-            if (record.spec().kind() == BuildKind.MAINLINE_CHECK) {
+            AttributionCheck check =
+                    state.attribution.runningChecks.get(record.spec().id());
+            if (check != null) {
+                builds.add(new Build(PendingChange.createMainlineHead(check.targets()), record));
+            } else if (record.spec().kind() == BuildKind.MAINLINE_CHECK) {
                 state.mainline.check = new Build(
                         PendingChange.createMainlineHead(snapshot.mainline().checkTargets()), record);
                 builds.add(state.mainline.check);

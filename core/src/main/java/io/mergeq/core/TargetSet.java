@@ -1,6 +1,7 @@
 package io.mergeq.core;
 
 import io.mergeq.core.queue.ChangeSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,6 +14,16 @@ final class TargetSet {
         TargetSet set = new TargetSet();
         set.addAll(targets);
         return set;
+    }
+
+    /** Like {@link #intersects}, for two lists of which {@code sortedTargets} is sorted. */
+    static boolean intersectsSorted(List<String> sortedTargets, List<String> otherTargets) {
+        boolean hasAllTargets = Collections.binarySearch(sortedTargets, ChangeSpec.ALL_TARGETS) >= 0;
+        return !sortedTargets.isEmpty()
+                && otherTargets.stream()
+                        .anyMatch(target -> hasAllTargets
+                                || target.equals(ChangeSpec.ALL_TARGETS)
+                                || Collections.binarySearch(sortedTargets, target) >= 0);
     }
 
     void addAll(List<String> additionalTargets) {

@@ -2,10 +2,12 @@ package io.mergeq.core;
 
 import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 
+import io.mergeq.core.attribution.DeferredFailure;
 import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
@@ -64,6 +66,21 @@ final class VerdictManager {
         resolveOrHoldChange(change, verdict);
     }
 
+    void requirePasses(Command.RequirePasses command) throws CommandRejectedException {
+        if (command.passCount() < 1 || command.passCount() > VerdictRules.MAX_REQUIRED_PASSES) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT,
+                    "passCount must be between 1 and " + VerdictRules.MAX_REQUIRED_PASSES + ", got "
+                            + command.passCount());
+        }
+        PendingChange change = state.requireUndecidedChange(command.change());
+        if (change.requiredPassCount != command.passCount()) {
+            change.requiredPassCount = command.passCount();
+            state.events.add(new AttributionEvent.PassesRequired(change.getId(), command.passCount()));
+            scheduleEvaluation(change);
+        }
+    }
+
     void scheduleEvaluation(PendingChange change) {
         worklist.add(change);
     }
@@ -87,6 +104,8 @@ final class VerdictManager {
             Verdict verdict = change.resolved ? null : findDueVerdict(change);
             if (verdict != null) {
                 resolveOrHoldChange(change, verdict);
+            } else {
+                change.deferredFailure = null;
             }
         }
     }
@@ -131,19 +150,25 @@ final class VerdictManager {
                 .forEach(this::scheduleEvaluation);
     }
 
-    /** Holds {@code change} instead of failing it if a direct push may be the cause of its failure. */
+    /** Holds {@code change} if a direct push may be the cause of its failure, and defers the failure if anything else may. */
     private void resolveOrHoldChange(PendingChange change, Verdict verdict) {
-        if (verdict instanceof Verdict.Failed failed
-                && (failed.reason() == FailureReason.BUILD_FAILED || failed.reason() == FailureReason.BUILDS_LOST)
-                && state.mainline.unverifiedTargets.intersects(
-                        List.of(Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS)))) {
+        if (!(verdict instanceof Verdict.Failed failed)
+                || (failed.reason() != FailureReason.BUILD_FAILED && failed.reason() != FailureReason.BUILDS_LOST)) {
+            resolveChange(change, verdict);
+        } else if (state.mainline.unverifiedTargets.intersects(
+                List.of(Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS)))) {
             holds.holdChange(
                     change,
                     state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
         } else if (MoveManager.mayLackPrerequisite(change, verdict)) {
             moves.clearPriority(change);
-        } else {
+        } else if (!state.attributesFailures() || new FailureConfirmation(state, change).isConfirmed()) {
             resolveChange(change, verdict);
+        } else if (!change.isFailureDeferred()) {
+            change.deferredFailure = new DeferredFailure(failed.conflictsWith(), failed.conflictCandidates());
+            state.attribution.uncheckedChanges.add(change.getId());
+            state.attribution.unconfirmedChanges.add(change.getId());
+            state.events.add(new AttributionEvent.FailureDeferred(change.getId()));
         }
     }
 
@@ -154,7 +179,7 @@ final class VerdictManager {
         }
         Build landingBuild = VerdictRules.findLandingBuild(change);
         if (landingBuild != null) {
-            return !state.isLandingPausedFor(change) && state.mainline.commit == null
+            return !state.isLandingPausedFor(change) && state.mainline.getMode() == QueueMode.SIMULATED
                     ? new Verdict.Landed(landingBuild.getId(), state.getFinalCount(FinalState.LANDED))
                     : null;
         }
@@ -166,10 +191,14 @@ final class VerdictManager {
             String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
             return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
         }
+        DeferredFailure deferred = change.deferredFailure;
+        if (deferred != null) {
+            return findBuildFailureVerdict(change, deferred.conflictsWith(), deferred.conflictCandidates());
+        }
         return VerdictRules.hasReachedFailureLimit(change) ? findBuildFailureVerdict(change, null, List.of()) : null;
     }
 
-    private static @Nullable Verdict findBuildFailureVerdict(
+    private @Nullable Verdict findBuildFailureVerdict(
             PendingChange change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates) {
         MatchingFailure failure = VerdictRules.findConfirmedFailure(change);
         if (failure == null) {
@@ -180,7 +209,7 @@ final class VerdictManager {
                 "build " + build + " failed" + (failure.target() == null ? "" : " on target " + failure.target());
         BuildCompletion completion =
                 Objects.requireNonNull(failure.build().getRecord().completion());
-        if (failure.build().getSpec().mainlineCommit() != null
+        if (state.mainline.getMode() == QueueMode.GIT
                 && !completion.report().message().isEmpty()) {
             message += ": " + completion.report().message();
         }

@@ -24,12 +24,17 @@ public final class VerdictRules {
     /** After this many matching builds are lost while other builds complete, a change fails. */
     static final int MAX_LOST_BUILDS = 8;
 
+    public static final int MAX_REQUIRED_PASSES = 8;
+
     private VerdictRules() {}
 
-    /** Returns a passed build of {@code change} that lands it if its remaining assumptions hold. */
+    /** Returns a passed build of {@code change} that lands it if the remaining assumptions of its required passes hold. */
     public static @Nullable Build findEligiblePass(PendingChange change) {
+        int passCount = 0;
         for (Build build : change.conclusiveBuilds) {
-            if (build.getRecord().result() == BuildResult.PASSED && build.isEligibleForLanding()) {
+            if (build.getRecord().result() == BuildResult.PASSED
+                    && build.isEligibleForLanding()
+                    && ++passCount == change.requiredPassCount) {
                 return build;
             }
         }
@@ -57,9 +62,11 @@ public final class VerdictRules {
         return !change.conclusiveBuilds.isEmpty()
                 && change.allDependenciesMatch(earlierChanges::contains)
                 && change.conclusiveBuilds.stream()
-                        .anyMatch(build -> build.getRecord().result() == BuildResult.PASSED
-                                && build.isEligibleForLanding()
-                                && build.getOmittedDependencies().isEmpty());
+                                .filter(build -> build.getRecord().result() == BuildResult.PASSED
+                                        && build.isEligibleForLanding()
+                                        && build.getOmittedDependencies().isEmpty())
+                                .count()
+                        >= change.requiredPassCount;
     }
 
     /** Returns the verdict of a change that did not apply in a build whose assumptions held. Merging has no flakes. */
@@ -96,14 +103,16 @@ public final class VerdictRules {
     /**
      * Returns the latest matching failure of {@code change} if a second failure confirms it: another failed build of
      * this head, or a failed build of a dependent that included the change and does not blame only other targets.
-     * A matching probe that passed overrides fewer than {@link #MAX_MATCHING_FAILURES} failures.
+     * A matching probe that passed overrides fewer than {@link #MAX_MATCHING_FAILURES} failures, unless one pass is not enough.
      */
     public static @Nullable MatchingFailure findConfirmedFailure(PendingChange change) {
         List<MatchingFailure> failures = findMatchingFailures(change);
         for (int index = failures.size() - 1; index >= 0; index--) {
             MatchingFailure failure = failures.get(index);
             if ((failures.size() > 1 || isConfirmed(failure))
-                    && (!isOverriddenByProbe(failure) || hasReachedFailureLimit(change))) {
+                    && (change.requiredPassCount > 1
+                            || !isOverriddenByProbe(failure)
+                            || hasReachedFailureLimit(change))) {
                 return failure;
             }
         }
@@ -150,7 +159,7 @@ public final class VerdictRules {
         return workerNames.size() >= MAX_LOST_BUILDS && Set.copyOf(workerNames).size() >= requiredWorkerCount;
     }
 
-    private static boolean isAttributableLoss(Build build) {
+    static boolean isAttributableLoss(Build build) {
         BuildCompletion completion = build.getRecord().completion();
         return completion != null
                 && completion.report().result() == BuildResult.LOST
@@ -185,16 +194,17 @@ public final class VerdictRules {
     }
 
     private static boolean isConfirmed(MatchingFailure failure) {
-        PendingChange change = failure.build().getHead();
+        return streamFailedBuildsWith(failure.build().getHead())
+                .anyMatch(build -> build != failure.build()
+                        && canShareCause(failure, build.getRecord().failedTargets()));
+    }
+
+    /** Returns the failed builds whose tree holds {@code change}: its own, and those of its dependents. */
+    static Stream<Build> streamFailedBuildsWith(PendingChange change) {
         Stream<Build> dependentBuilds = change.getDependents().stream()
                 .flatMap(dependent -> dependent.conclusiveBuilds.stream())
                 .filter(build -> build.includesDependency(change));
-        return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds)
-                .filter(build -> build != failure.build())
-                .map(Build::getRecord)
-                .filter(record -> !record.isMergeFailure())
-                .anyMatch(record ->
-                        record.result() == BuildResult.FAILED && canShareCause(failure, record.failedTargets()));
+        return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds).filter(BuildFailure::hasFailedCommand);
     }
 
     /** Returns whether a failed build that names {@code failedTargets} can have the same cause as {@code failure}. */

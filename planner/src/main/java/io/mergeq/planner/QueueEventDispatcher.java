@@ -1,5 +1,7 @@
 package io.mergeq.planner;
 
+import io.mergeq.core.AttributionEvent;
+import io.mergeq.core.AttributionEventVisitor;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.MainlineEventVisitor;
 import io.mergeq.core.QueueEvent;
@@ -7,7 +9,7 @@ import io.mergeq.core.QueueEventVisitor;
 import io.mergeq.core.Transition;
 
 /** Translates every type of event into calls of a {@link QueueObserver}. */
-public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor {
+public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor, AttributionEventVisitor {
     private final QueueObserver observer;
 
     public QueueEventDispatcher(QueueObserver observer) {
@@ -75,6 +77,26 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
         observer.observeMove();
     }
 
+    @Override
+    public void visit(AttributionEvent event) {
+        event.accept((AttributionEventVisitor) this);
+    }
+
+    @Override
+    public void visit(AttributionEvent.PassesRequired event) {
+        observer.observeUpdate(event.change());
+    }
+
+    @Override
+    public void visit(AttributionEvent.FailureDeferred event) {
+        observer.observeUpdate(event.change());
+    }
+
+    @Override
+    public void visit(AttributionEvent.FailuresDiscarded event) {
+        observer.observeUpdate(event.change());
+    }
+
     // A planner reads the effects of the remaining events from the queue in each round.
 
     @Override
@@ -115,4 +137,16 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(MainlineEvent.LandingAbandoned event) {}
+
+    @Override
+    public void visit(AttributionEvent.WorkerQuarantined event) {}
+
+    @Override
+    public void visit(AttributionEvent.WorkerReinstated event) {}
+
+    @Override
+    public void visit(AttributionEvent.OutageBegan event) {}
+
+    @Override
+    public void visit(AttributionEvent.OutageEnded event) {}
 }

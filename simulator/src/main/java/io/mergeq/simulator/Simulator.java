@@ -1,5 +1,6 @@
 package io.mergeq.simulator;
 
+import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
@@ -40,6 +41,11 @@ public final class Simulator {
 
     /** A queue is stalled if no change becomes final for this many times the workload's longest build. */
     private static final int STALL_TIMEOUT_BUILDS = 100;
+
+    /** The stall timeout also allows for this many checks of the mainline, and for the incidents. */
+    private static final int STALL_TIMEOUT_CHECKS = 4;
+
+    private static final double MAX_INCIDENT_WAIT_S = 7 * 86_400;
 
     private static final int MAX_ROUNDS_PER_INSTANT = 100_000;
 
@@ -85,11 +91,13 @@ public final class Simulator {
         applyCommand(new Command.OpenSession(new SessionId(PRINCIPAL), PRINCIPAL, budget));
         scheduleNextSubmission();
         while (submittedCount < workload.changes().size()
-                || !queue.getPendingChanges().isEmpty()
+                || hasUndecidedChanges()
                 || !queue.getLedger().getChargedBuilds().isEmpty()) {
             long nowMs = loop.getNowMs();
-            long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, planner.getNextRoundAtMs()));
-            if (queue.getPendingChanges().isEmpty()) {
+            long wakeAtMs =
+                    Math.min(planner.getNextRoundAtMs(), queue.getAttribution().getNextTimerAtMs());
+            long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, wakeAtMs));
+            if (!hasUndecidedChanges()) {
                 lastProgressAtMs = nextMs;
             } else if (nextMs == Long.MAX_VALUE) {
                 throw createStallException("no build is running and the planner funds none");
@@ -100,9 +108,17 @@ public final class Simulator {
                 instantRoundCount = 0;
             }
             loop.advanceTime(nextMs - nowMs);
+            if (queue.getAttribution().getNextTimerAtMs() <= nextMs) {
+                applyCommand(new Command.AdvanceTime());
+            }
             runPlanningRounds();
         }
         return metrics.computeMetrics();
+    }
+
+    private boolean hasUndecidedChanges() {
+        return !queue.getPendingChanges().isEmpty()
+                || !queue.getMainline().getHeldChanges().isEmpty();
     }
 
     private void runPlanningRounds() {
@@ -146,7 +162,7 @@ public final class Simulator {
     }
 
     private void cancelIfPending(ChangeId id) {
-        if (queue.findPendingChange(id) != null) {
+        if (queue.findUndecidedChange(id) != null) {
             applyCommand(new Command.CancelChange(id, PRINCIPAL, false));
         }
     }
@@ -184,12 +200,17 @@ public final class Simulator {
         double longestBuildS = workload.changes().stream()
                 .mapToDouble(change -> change.simulation().durationS())
                 .reduce(1, Math::max);
-        return Math.round(
-                STALL_TIMEOUT_BUILDS * (longestBuildS + workload.header().cancelDelayS()) * 1000);
+        double buildsS =
+                STALL_TIMEOUT_BUILDS * (longestBuildS + workload.header().cancelDelayS());
+        double incidentsS = workload.header().incidents().stream()
+                .mapToDouble(incident -> incident.endS() - incident.startS())
+                .sum();
+        double checksS = STALL_TIMEOUT_CHECKS * SimulatedFarm.DEFAULT_MAINLINE_CHECK_S;
+        return Math.round((buildsS + checksS + Math.min(incidentsS, MAX_INCIDENT_WAIT_S)) * 1000);
     }
 
     private QueueStalledException createStallException(String cause) {
-        Collection<PendingChange> pending = queue.getPendingChanges();
+        Collection<PendingChange> pending = queue.getPendingAndHeldChanges();
         return new QueueStalledException("the queue stalled at %d s with %d pending changes (oldest: %s): %s"
                 .formatted(
                         loop.getNowMs() / 1000,

@@ -12,7 +12,8 @@ public final class TestWorkloads {
     private TestWorkloads() {}
 
     public static Workload createWorkload(WorkloadChange... changes) {
-        return new Workload(new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 2, 30, 0, true, 1), List.of(changes));
+        return new Workload(
+                new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 2, 30, 0, true, 1, List.of()), List.of(changes));
     }
 
     public static WorkloadChange createChange(String id, double submitS, Defect... defects) {

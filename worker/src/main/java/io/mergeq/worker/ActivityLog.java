@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
@@ -50,18 +51,16 @@ final class ActivityLog implements ActivityRecorder, Closeable {
 
     @Override
     public void recordBuildStart(SessionId session, BuildRequest request, long deadlineMs) {
+        boolean isCheck = request.kind() == BuildKind.MAINLINE_CHECK;
         ObjectNode record = createLeaseRecord("build_started", session, deadlineMs)
                 .put("build", request.id().toString())
-                .put(
-                        "head",
-                        (request.changes().isEmpty()
-                                        ? ChangeId.MAINLINE
-                                        : request.head().id())
-                                .value())
+                .put("head", (isCheck ? ChangeId.MAINLINE : request.head().id()).value())
                 .put("kind", formatEnum(request.kind()))
                 .put("ordinal", request.ordinal());
         ArrayNode tree = record.putArray("tree");
-        request.changes().forEach(change -> tree.add(change.id().value()));
+        if (!isCheck) {
+            request.changes().forEach(change -> tree.add(change.id().value()));
+        }
         writeRecord(record);
     }
 

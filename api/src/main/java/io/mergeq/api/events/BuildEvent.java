@@ -3,7 +3,9 @@ package io.mergeq.api.events;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link LogEvent} about one build. */
-interface BuildEvent {
+public interface BuildEvent {
     @Nullable
     String head();
+
+    String build();
 }

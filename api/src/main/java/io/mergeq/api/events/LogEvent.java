@@ -90,8 +90,21 @@ public sealed interface LogEvent {
             List<String> assumesLanded,
             List<String> assumesNotLanded,
             @Nullable String session,
-            @Nullable String worker)
+            @Nullable String worker,
+            @Nullable List<String> targets)
             implements LogEvent, BuildEvent {
+        /** Creates the event of a build of a change. Only a check of the mainline lists its {@code targets}. */
+        public BuildFunded(
+                String build,
+                String head,
+                String kind,
+                List<String> assumesLanded,
+                List<String> assumesNotLanded,
+                @Nullable String session,
+                @Nullable String worker) {
+            this(build, head, kind, assumesLanded, assumesNotLanded, session, worker, null);
+        }
+
         public BuildFunded {
             requirePresent("build", build);
             requirePresent("head", head);
@@ -160,7 +173,7 @@ public sealed interface LogEvent {
             implements LogEvent {}
 
     @JsonTypeName("mainline_broken")
-    record MainlineBroken(String commit, String build, List<String> targets) implements LogEvent {}
+    record MainlineBroken(@Nullable String commit, String build, List<String> targets) implements LogEvent {}
 
     @JsonTypeName("mainline_verified")
     record MainlineVerified(String build) implements LogEvent {}
@@ -191,6 +204,36 @@ public sealed interface LogEvent {
             requirePresent("change", change);
         }
     }
+
+    @JsonTypeName("passes_required")
+    record PassesRequired(String change, int passCount) implements LogEvent, ChangeEvent {
+        public PassesRequired {
+            requirePresent("change", change);
+        }
+    }
+
+    @JsonTypeName("failure_deferred")
+    record FailureDeferred(String change) implements LogEvent, ChangeEvent {}
+
+    @JsonTypeName("failures_discarded")
+    record FailuresDiscarded(String change, List<String> builds) implements LogEvent, ChangeEvent {
+        public FailuresDiscarded {
+            requirePresent("change", change);
+            builds = List.copyOf(requirePresent("builds", builds));
+        }
+    }
+
+    @JsonTypeName("worker_quarantined")
+    record WorkerQuarantined(String worker, String build) implements LogEvent {}
+
+    @JsonTypeName("worker_reinstated")
+    record WorkerReinstated(String worker) implements LogEvent {}
+
+    @JsonTypeName("outage_began")
+    record OutageBegan(String build) implements LogEvent {}
+
+    @JsonTypeName("outage_ended")
+    record OutageEnded() implements LogEvent {}
 
     /** An event of a type that this version does not define. */
     @JsonTypeName("unknown")

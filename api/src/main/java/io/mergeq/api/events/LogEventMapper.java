@@ -1,6 +1,7 @@
 package io.mergeq.api.events;
 
 import io.mergeq.api.ApiJson;
+import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueEventVisitor;
@@ -44,7 +45,8 @@ final class LogEventMapper implements QueueEventVisitor {
                 mapAll(build.assumesLanded().listIds(index), ChangeId::value),
                 mapAll(build.assumesNotLanded().listIds(index), ChangeId::value),
                 build.session().value(),
-                build.workerName());
+                build.workerName(),
+                funded.checkTargets().isEmpty() ? null : funded.checkTargets());
     }
 
     @Override
@@ -137,6 +139,11 @@ final class LogEventMapper implements QueueEventVisitor {
     }
 
     @Override
+    public void visit(AttributionEvent attribution) {
+        result = AttributionEventMapper.mapEvent(attribution);
+    }
+
+    @Override
     public void visit(MainlineEvent mainline) {
         result = MainlineEventMapper.mapEvent(mainline);
     }
@@ -150,7 +157,8 @@ final class LogEventMapper implements QueueEventVisitor {
                     mapAll(funded.assumesLanded(), mapper),
                     mapAll(funded.assumesNotLanded(), mapper),
                     funded.session(),
-                    funded.worker());
+                    funded.worker(),
+                    funded.targets());
         } else if (event instanceof LogEvent.BuildCancelRequested request) {
             return new LogEvent.BuildCancelRequested(
                     request.build(), mapNullable(request.head(), mapper), request.reason());
@@ -183,6 +191,12 @@ final class LogEventMapper implements QueueEventVisitor {
             return new LogEvent.ChangeCancelled(mapper.apply(cancelled.change()), cancelled.actor());
         } else if (event instanceof LogEvent.ChangeMoved moved) {
             return new LogEvent.ChangeMoved(mapper.apply(moved.change()), mapNullable(moved.before(), mapper));
+        } else if (event instanceof LogEvent.PassesRequired required) {
+            return new LogEvent.PassesRequired(mapper.apply(required.change()), required.passCount());
+        } else if (event instanceof LogEvent.FailureDeferred deferred) {
+            return new LogEvent.FailureDeferred(mapper.apply(deferred.change()));
+        } else if (event instanceof LogEvent.FailuresDiscarded discarded) {
+            return new LogEvent.FailuresDiscarded(mapper.apply(discarded.change()), discarded.builds());
         } else if (event instanceof LogEvent.UrgencyChanged changed) {
             return new LogEvent.UrgencyChanged(mapper.apply(changed.change()), changed.urgent(), changed.actor());
         }

@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param cancelDelayS how long a cancelled build holds its slot
  * @param maxFailedTargets the most targets that a failed build names; 0 if failed targets are not reported
  * @param targetOrder the targets among which a flake chooses, or empty for the change's targets in sorted order
+ * @param farm null if there are no incidents, and a build of the mainline alone takes as long as one of the change
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record SimulationEnvironment(
-        long seed, @Nullable String workloadId, double cancelDelayS, int maxFailedTargets, List<String> targetOrder) {
+        long seed,
+        @Nullable String workloadId,
+        double cancelDelayS,
+        int maxFailedTargets,
+        List<String> targetOrder,
+        @Nullable SimulatedFarm farm) {
     /** The environment of a change that belongs to no workload. */
-    public static final SimulationEnvironment DEFAULT = new SimulationEnvironment(0, null, 0, 1, List.of());
+    public static final SimulationEnvironment DEFAULT = new SimulationEnvironment(0, null, 0, 1, List.of(), null);
 
     public SimulationEnvironment {
         FieldChecks.requireSeconds("cancel_delay_s", cancelDelayS);
@@ -38,16 +44,34 @@ public record SimulationEnvironment(
             @JsonProperty("workload_id") @Nullable String workloadId,
             @JsonProperty("cancel_delay_s") @Nullable Double cancelDelayS,
             @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets,
-            @JsonProperty("target_order") @Nullable List<String> targetOrder) {
+            @JsonProperty("target_order") @Nullable List<String> targetOrder,
+            @JsonProperty("farm") @Nullable SimulatedFarm farm) {
         return new SimulationEnvironment(
                 Objects.requireNonNullElse(seed, DEFAULT.seed),
                 workloadId,
                 Objects.requireNonNullElse(cancelDelayS, DEFAULT.cancelDelayS),
                 Objects.requireNonNullElse(maxFailedTargets, DEFAULT.maxFailedTargets),
-                Objects.requireNonNullElse(targetOrder, DEFAULT.targetOrder));
+                Objects.requireNonNullElse(targetOrder, DEFAULT.targetOrder),
+                farm);
     }
 
     SimulationEnvironment withSpeedup(double speedup) {
-        return new SimulationEnvironment(seed, workloadId, cancelDelayS / speedup, maxFailedTargets, targetOrder);
+        return new SimulationEnvironment(
+                seed,
+                workloadId,
+                cancelDelayS / speedup,
+                maxFailedTargets,
+                targetOrder,
+                farm == null ? null : farm.withSpeedup(speedup));
+    }
+
+    SimulationEnvironment withOrigin(long originMs) {
+        return new SimulationEnvironment(
+                seed,
+                workloadId,
+                cancelDelayS,
+                maxFailedTargets,
+                targetOrder,
+                farm == null ? null : farm.withOrigin(originMs));
     }
 }

@@ -129,6 +129,11 @@ public record SimulationSpec(
                 environment);
     }
 
+    /** Makes the times of the incidents count from {@code originMs} on the queue's clock. */
+    public SimulationSpec withOrigin(long originMs) {
+        return withEnvironment(environment.withOrigin(originMs));
+    }
+
     public SimulationSpec withEnvironment(SimulationEnvironment newEnvironment) {
         return createCopy(durationS, defects, newEnvironment);
     }

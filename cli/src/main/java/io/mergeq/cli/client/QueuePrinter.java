@@ -1,6 +1,7 @@
 package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.OutputOptions;
@@ -29,13 +30,26 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                         "Builds",
                         queue.runningBuildCount() + " running, " + queue.cancellingBuildCount() + " cancelling, budget "
                                 + formatBudget(queue))
-                .addRow("Workers", queue.workerCount() + " with " + queue.workerSlotCount() + " slots");
+                .addRow(
+                        "Workers",
+                        queue.workerCount() + " with " + queue.workerSlotCount() + " slots"
+                                + (queue.quarantinedWorkerCount() == 0
+                                        ? ""
+                                        : ", " + queue.quarantinedWorkerCount()
+                                                + " quarantined: see 'mergeq workers'"));
         LandingPause pause = queue.landingPause();
         if (pause != null) {
             fields.addRow(
                     "Landing",
                     "paused for " + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by "
                             + pause.actor() + ": " + pause.reason());
+        }
+        FaultStatus outage = queue.outage();
+        if (outage != null) {
+            fields.addRow(
+                    "Outage",
+                    "every build has failed for " + TerminalText.formatDuration(clock.millis() - outage.sinceMs())
+                            + ": see 'mergeq logs --build " + outage.build() + "'");
         }
         if (queue.mainline() != null) {
             addMainlineRows(fields, queue.mainline());
@@ -61,8 +75,9 @@ record QueuePrinter(OutputOptions output, Clock clock) {
         if (breakage != null) {
             fields.addRow(
                     "Broken",
-                    shortenCommit(breakage.commit()) + " fails without any change: see 'mergeq logs --build "
-                            + breakage.build() + "', then submit or push a fix");
+                    (breakage.commit() == null ? "the mainline" : shortenCommit(breakage.commit()))
+                            + " fails without any change: see 'mergeq logs --build " + breakage.build()
+                            + "', then submit or push a fix");
         }
         MainlineRewrite rewrite = mainline.lastRewrite();
         if (rewrite != null) {

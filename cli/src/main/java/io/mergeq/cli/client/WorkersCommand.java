@@ -56,6 +56,9 @@ public final class WorkersCommand implements Callable<Integer> {
     }
 
     private static String formatState(ClusterStatus.WorkerStatus worker) {
+        if (worker.quarantine() != null && !worker.drained() && !worker.suspected()) {
+            return "quarantined (build " + worker.quarantine().build() + ")";
+        }
         if (!worker.drained()) {
             return worker.suspected() ? "suspected" : "active";
         }

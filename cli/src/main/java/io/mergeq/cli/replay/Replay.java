@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -65,7 +66,7 @@ public final class Replay {
                 JsonLinesWriter eventWriter =
                         options.eventsFile() == null ? null : JsonLinesWriter.createFile(options.eventsFile())) {
             WorkloadTimeConverter converter = new WorkloadTimeConverter(
-                    options.speedup(), acceptedS -> schedule.getTimings().estimateClusterStartS(acceptedS), entry -> {
+                    options.speedup(), acceptedS -> findStartS(schedule.getTimings(), acceptedS), entry -> {
                         checker.checkEntry(entry);
                         collector.recordEntry(entry);
                         if (eventWriter != null) {
@@ -93,6 +94,13 @@ public final class Replay {
         } finally {
             executor.shutdownNow();
         }
+    }
+
+    /** Workers time incidents from the client's start, so the log of a workload with incidents must do so too. */
+    private double findStartS(SubmitTimings timings, List<Double> acceptedS) {
+        return workload.header().incidents().isEmpty()
+                ? timings.estimateClusterStartS(acceptedS)
+                : timings.startEpochS();
     }
 
     private void followEvents(long firstCursor, ReplayLog log, HistoryRecorder history, Future<SubmitTimings> requests)

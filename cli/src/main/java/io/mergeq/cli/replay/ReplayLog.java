@@ -1,7 +1,9 @@
 package io.mergeq.cli.replay;
 
+import io.mergeq.api.events.BuildEvent;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.simulator.workload.Workload;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +34,7 @@ final class ReplayLog {
     void addEntry(LogEntry entry, Consumer<LogEntry> onVerdict) {
         LogEvent event = entry.event();
         String changeId = event.findChangeId();
-        if (changeId != null && !workloadIdsByClusterId.containsKey(changeId)) {
+        if (changeId != null && !workloadIdsByClusterId.containsKey(changeId) && !isOwnCheck(event)) {
             return;
         }
         if (event instanceof LogEvent.ChangeAccepted) {
@@ -46,7 +48,8 @@ final class ReplayLog {
                     selectOwnIds(funded.assumesLanded()),
                     selectOwnIds(funded.assumesNotLanded()),
                     funded.session(),
-                    funded.worker());
+                    funded.worker(),
+                    funded.targets());
         } else if (event instanceof LogEvent.BuildFinished finished) {
             chargedBuilds.remove(finished.build());
         } else if (event instanceof LogEvent.ChangeLanded
@@ -75,6 +78,15 @@ final class ReplayLog {
                 landedCount,
                 finalChanges.size() - landedCount,
                 chargedBuilds.size());
+    }
+
+    /** Returns whether {@code event} is about a check of the mainline that was funded while own changes were pending. */
+    private boolean isOwnCheck(LogEvent event) {
+        return event instanceof BuildEvent build
+                && ChangeId.MAINLINE.value().equals(build.head())
+                && (event instanceof LogEvent.BuildFunded
+                        ? acceptedCount > finalChanges.size()
+                        : chargedBuilds.contains(build.build()));
     }
 
     private List<String> selectOwnIds(List<String> ids) {

@@ -76,7 +76,8 @@ public final class RequestSchedule {
     }
 
     SubmitTimings sendRequests(QueueClient client, HistoryRecorder history, Clock clock) throws InterruptedException {
-        startEpochS = clock.millis() / 1000.0;
+        long startEpochMs = clock.millis();
+        startEpochS = startEpochMs / 1000.0;
         long startNanos = System.nanoTime();
         int index = 0;
         while (index < steps.size()) {
@@ -88,7 +89,7 @@ public final class RequestSchedule {
             if (step.submission() == null) {
                 cancelChange(client, history, step.id());
             } else {
-                submitBatch(client, history, batch);
+                submitBatch(client, history, batch, startEpochMs);
                 double acknowledgedS = getElapsedS(startNanos);
                 batch.forEach(sent -> timings.add(new SubmitTimings.Timing(sent.dueS(), sentS, acknowledgedS)));
             }
@@ -114,10 +115,10 @@ public final class RequestSchedule {
         return Math.max(endIndex, startIndex + 1);
     }
 
-    private static void submitBatch(QueueClient client, HistoryRecorder history, List<Step> batch) {
+    private static void submitBatch(QueueClient client, HistoryRecorder history, List<Step> batch, long startEpochMs) {
         List<String> ids = batch.stream().map(Step::id).toList();
         List<SubmitRequest> requests = batch.stream()
-                .map(step -> Objects.requireNonNull(step.submission()))
+                .map(step -> addOrigin(Objects.requireNonNull(step.submission()), startEpochMs))
                 .toList();
         Map<String, ApiError> errors;
         try {
@@ -136,6 +137,17 @@ public final class RequestSchedule {
                 throw addChangeId(new ApiException(errors.get(id)), id);
             }
         }
+    }
+
+    private static SubmitRequest addOrigin(SubmitRequest request, long originMs) {
+        return new SubmitRequest(
+                request.id(),
+                request.author(),
+                request.title(),
+                request.targets(),
+                request.linesChanged(),
+                request.parent(),
+                request.simulation().withOrigin(originMs));
     }
 
     private static void cancelChange(QueueClient client, HistoryRecorder history, String id) {

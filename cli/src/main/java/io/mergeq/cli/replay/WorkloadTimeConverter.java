@@ -42,7 +42,8 @@ final class WorkloadTimeConverter {
                     .toList());
         }
         for (LogEntry entry : buffer) {
-            output.accept(new LogEntry(Math.max(0, entry.timeS() - startS) * speedup, entry.event()));
+            double elapsedS = Math.round(Math.max(0, entry.timeS() - startS) * 1000) / 1000.0;
+            output.accept(new LogEntry(elapsedS * speedup, entry.event()));
         }
         buffer.clear();
     }

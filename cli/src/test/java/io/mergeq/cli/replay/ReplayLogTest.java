@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplayLogTest {
     private static final Workload WORKLOAD = new Workload(
-            new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 10, 30, 0, true, 1),
+            new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 10, 30, 0, true, 1, List.of()),
             List.of(new WorkloadChange(
                     "a", 100, "author", List.of("x"), 1, null, null, SimulationSpec.of(60, 0, List.of()))));
     private static final List<SubmitTimings.Timing> TIMINGS = List.of(new SubmitTimings.Timing(1, 1, 1.01));

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.coordinator.QueueService;
@@ -26,8 +27,7 @@ record QueueRoutes(QueueService service) {
     private ClusterStatus readClusterStatus() {
         record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
         Workers workers = service.readState(queue -> new Workers(
-                        listWorkers(queue.getLedger()),
-                        List.copyOf(queue.getLedger().getDrainedWorkers())))
+                        listWorkers(queue), List.copyOf(queue.getLedger().getDrainedWorkers())))
                 .join();
         return new ClusterStatus(HealthRoutes.getNodeStatus(service), workers.sessions(), workers.drainedNames());
     }
@@ -48,13 +48,16 @@ record QueueRoutes(QueueService service) {
                 runningCount,
                 ledger.getChargedBuilds().size() - runningCount,
                 sessions.size(),
+                queue.getAttribution().getQuarantines().size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
                 queue.getLandingPause(),
                 MainlineStatus.of(queue.getMainline()),
+                FaultStatus.fromOutage(queue.getAttribution().getOutage()),
                 service.getHistory().getLastEventSequence());
     }
 
-    private static List<ClusterStatus.WorkerStatus> listWorkers(SlotLedger ledger) {
+    private static List<ClusterStatus.WorkerStatus> listWorkers(QueueView queue) {
+        SlotLedger ledger = queue.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
         return ledger.getSessions().stream()
                 .map(session -> new ClusterStatus.WorkerStatus(
@@ -62,7 +65,9 @@ record QueueRoutes(QueueService service) {
                         session.slotCount(),
                         ledger.getSessionBuilds(session.id()).size(),
                         session.suspected(),
-                        drainedWorkers.contains(session.workerName())))
+                        drainedWorkers.contains(session.workerName()),
+                        FaultStatus.fromQuarantine(
+                                queue.getAttribution().getQuarantines().get(session.workerName()))))
                 .toList();
     }
 }

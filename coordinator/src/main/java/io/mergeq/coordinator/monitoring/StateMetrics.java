@@ -71,6 +71,14 @@ final class StateMetrics {
                         .filter(WorkerSession::suspected)
                         .count());
         addSeries(
+                "mergeq.workers.quarantined",
+                "Workers whose builds keep failing",
+                queue -> queue.getAttribution().getQuarantines().size());
+        addSeries(
+                "mergeq.outage",
+                "1 if every build fails",
+                queue -> queue.getAttribution().getOutage() == null ? 0 : 1);
+        addSeries(
                 "mergeq.workers.drained",
                 "Drained worker names",
                 queue -> queue.getLedger().getDrainedWorkers().size());

@@ -74,7 +74,7 @@ final class RandomWorkload {
                         environment.drawBoolean(0.2) ? 0.3 : 0,
                         defects)
                 .withEnvironment(new SimulationEnvironment(
-                        random.nextLong(), null, random.nextInt(3), random.nextInt(2), List.of()));
+                        random.nextLong(), null, random.nextInt(3), random.nextInt(2), List.of(), null));
         ChangeId id = new ChangeId("c" + changes.size());
         changes.add(id);
         client.submitChange(id, targets, parent, simulation);

@@ -9,4 +9,9 @@ public record BuildId(long value) {
     public String toString() {
         return "b" + value;
     }
+
+    /** Returns whether this build was funded after {@code other}. */
+    public boolean isAfter(BuildId other) {
+        return value > other.value;
+    }
 }

@@ -2,6 +2,7 @@ package io.mergeq.core.ledger;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,5 +47,10 @@ public record BuildRecord(
 
     public boolean isContradictedOn(String target) {
         return Collections.binarySearch(contradictedTargets, target) >= 0;
+    }
+
+    /** Returns how long the finished build held its slot. */
+    public long getDurationMs() {
+        return Objects.requireNonNull(completion).finishedAtMs() - spec.fundedAtMs();
     }
 }

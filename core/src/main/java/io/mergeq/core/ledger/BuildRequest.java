@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Everything that an executor needs to run a build. It is derived from committed state, so it can be resent.
  *
  * @param changes what to apply on top of the mainline, in queue order: the dependencies assumed to land, their stack
- *     ancestors that were pending at funding, and last the head
+ *     ancestors that were pending at funding, and last the head. A simulated check of the mainline has one change, of
+ *     which the executor reads only the environment
  * @param landedReferences the {@link Payload#references} of {@code changes} that were on the mainline at funding
  * @param mainlineCommit the mainline's tip at funding, or null without a repository
  * @param landedReferrers the changes on the mainline at funding whose {@link Payload#references} name one of {@code changes}

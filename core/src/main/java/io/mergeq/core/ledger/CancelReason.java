@@ -10,6 +10,6 @@ public enum CancelReason {
     PREEMPTED,
     /** Its worker session is silent. */
     SESSION_SUSPECTED,
-    /** The mainline changed under it, or its head was held. Its result does not count, even if it had finished. */
+    /** The mainline changed under it, its head was held, or its failure has a known other cause. Its result does not count, even if it had finished. */
     INVALIDATED
 }

@@ -2,13 +2,15 @@ package io.mergeq.core.mainline;
 
 import io.mergeq.core.ledger.BuildId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A confirmed failure of the mainline alone.
  *
- * @param targets the failed targets, or every unverified target if {@code build} named none of them
+ * @param commit null without a repository
+ * @param targets the failed targets, or every checked target if {@code build} named none of them
  */
-public record MainlineBreakage(String commit, BuildId build, List<String> targets) {
+public record MainlineBreakage(@Nullable String commit, BuildId build, List<String> targets) {
     public MainlineBreakage {
         targets = List.copyOf(targets);
     }

@@ -24,6 +24,11 @@ public final class CommandCodec {
         return switch (message.getTypeCase()) {
             case INITIALIZE_QUEUE ->
                 new Command.InitializeQueue(message.getInitializeQueue().getBudget());
+            case REQUIRE_PASSES ->
+                new Command.RequirePasses(
+                        new ChangeId(message.getRequirePasses().getChange()),
+                        message.getRequirePasses().getPassCount());
+            case ADVANCE_TIME -> new Command.AdvanceTime();
             case RAISE_RULES_VERSION -> new Command.RaiseRulesVersion(message.getRaiseRulesVersion());
             case SUBMIT_CHANGE -> new Command.SubmitChange(ChangeCodec.decodeSubmission(message.getSubmitChange()));
             case SUBMIT_BRANCH ->
@@ -128,6 +133,18 @@ public final class CommandCodec {
         @Override
         public void visit(Command.InitializeQueue initialize) {
             message.getInitializeQueueBuilder().setBudget(initialize.budget());
+        }
+
+        @Override
+        public void visit(Command.RequirePasses requirement) {
+            message.getRequirePassesBuilder()
+                    .setChange(requirement.change().value())
+                    .setPassCount(requirement.passCount());
+        }
+
+        @Override
+        public void visit(Command.AdvanceTime advance) {
+            message.setAdvanceTime(LogProto.Command.AdvanceTime.getDefaultInstance());
         }
 
         @Override

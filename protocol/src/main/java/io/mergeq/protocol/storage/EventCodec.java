@@ -1,5 +1,6 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueEventVisitor;
@@ -7,6 +8,7 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -44,7 +46,9 @@ public final class EventCodec {
                 yield new QueueEvent.ChangeMoved(
                         new ChangeId(moved.getChange()), moved.hasBefore() ? new ChangeId(moved.getBefore()) : null);
             }
-            case BUILD_FUNDED -> new QueueEvent.BuildFunded(BuildCodec.decodeSpec(message.getBuildFunded()));
+            case BUILD_FUNDED ->
+                new QueueEvent.BuildFunded(
+                        BuildCodec.decodeSpec(message.getBuildFunded()), List.copyOf(message.getCheckTargetsList()));
             case BUILD_CANCEL_REQUESTED -> {
                 var cancel = message.getBuildCancelRequested();
                 yield new QueueEvent.BuildCancelRequested(
@@ -79,6 +83,7 @@ public final class EventCodec {
                 yield new QueueEvent.UrgencyChanged(
                         new ChangeId(urgency.getChange()), urgency.getUrgent(), urgency.getActor());
             }
+            case ATTRIBUTION -> AttributionEventCodec.decodeEvent(message.getAttribution());
             case MAINLINE -> MainlineEventCodec.decodeEvent(message.getMainline());
             case TYPE_NOT_SET -> throw new StoredFormatException("event has a type that this release does not support");
         };
@@ -116,7 +121,7 @@ public final class EventCodec {
 
         @Override
         public void visit(QueueEvent.BuildFunded funded) {
-            message.setBuildFunded(BuildCodec.encodeSpec(funded.build()));
+            message.setBuildFunded(BuildCodec.encodeSpec(funded.build())).addAllCheckTargets(funded.checkTargets());
         }
 
         @Override
@@ -180,6 +185,11 @@ public final class EventCodec {
                     .setChange(urgency.change().value())
                     .setUrgent(urgency.urgent())
                     .setActor(urgency.actor());
+        }
+
+        @Override
+        public void visit(AttributionEvent attribution) {
+            message.setAttribution(AttributionEventCodec.encodeEvent(attribution));
         }
 
         @Override

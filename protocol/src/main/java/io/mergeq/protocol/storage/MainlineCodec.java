@@ -8,6 +8,7 @@ import io.mergeq.core.mainline.MainlineSnapshot;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Converts the values that mainline commands, events and snapshots share to and from Protobuf messages. */
@@ -58,14 +59,17 @@ final class MainlineCodec {
 
     static MainlineProto.MainlineBreakage encodeBreakage(MainlineBreakage breakage) {
         return MainlineProto.MainlineBreakage.newBuilder()
-                .setCommit(breakage.commit())
+                .setCommit(Objects.requireNonNullElse(breakage.commit(), ""))
                 .setBuildId(breakage.build().value())
                 .addAllTargets(breakage.targets())
                 .build();
     }
 
     static MainlineBreakage decodeBreakage(MainlineProto.MainlineBreakage message) {
-        return new MainlineBreakage(message.getCommit(), new BuildId(message.getBuildId()), message.getTargetsList());
+        return new MainlineBreakage(
+                message.getCommit().isEmpty() ? null : message.getCommit(),
+                new BuildId(message.getBuildId()),
+                message.getTargetsList());
     }
 
     static MainlineProto.MainlineSnapshot encodeSnapshot(MainlineSnapshot snapshot) {

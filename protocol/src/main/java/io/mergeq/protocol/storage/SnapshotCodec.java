@@ -9,6 +9,7 @@ import com.google.protobuf.WireFormat;
 import io.mergeq.core.ControlLog;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionSnapshot;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.FinalState;
@@ -78,13 +79,14 @@ public final class SnapshotCodec {
                 .setMainline(MainlineCodec.encodeSnapshot(snapshot.mainline()))
                 .addAllDrainedWorkers(snapshot.drainedWorkers())
                 .addAllOrphanedBuilds(BuildCodec.encodeRecords(snapshot.orphanedBuilds()));
-        if (snapshot.rulesVersion() > RulesVersion.V1) {
-            message.setRulesVersion(snapshot.rulesVersion());
-        }
+        message.setRulesVersion(snapshot.rulesVersion());
         new TreeMap<>(snapshot.finalCounts())
                 .forEach((state, count) -> message.addFinalCountsBuilder()
                         .setState(EnumCodec.convertEnum(state, SnapshotProto.QueueSnapshot.FinalCount.State.class))
                         .setCount(count));
+        if (!snapshot.attribution().equals(AttributionSnapshot.EMPTY)) {
+            message.setAttribution(AttributionSnapshotCodec.encodeSnapshot(snapshot.attribution()));
+        }
         LandingPause pause = snapshot.landingPause();
         if (pause != null) {
             message.getLandingPauseBuilder()
@@ -106,7 +108,7 @@ public final class SnapshotCodec {
                         SnapshotProto.QueueSnapshot.FinalCount::getCount));
         var pause = message.getLandingPause();
         return new QueueSnapshot(
-                Math.max(RulesVersion.V1, message.getRulesVersion()),
+                message.hasRulesVersion() ? message.getRulesVersion() : RulesVersion.V1,
                 message.getQueueInitialized(),
                 new ControlLog(
                         message.getControlVersion(),
@@ -129,6 +131,7 @@ public final class SnapshotCodec {
                 message.getClosedSessionsList().stream().map(SessionId::new).toList(),
                 List.copyOf(message.getDrainedWorkersList()),
                 MainlineCodec.decodeSnapshot(message.getMainline()),
+                AttributionSnapshotCodec.decodeSnapshot(message.getAttribution()),
                 changes,
                 BuildCodec.decodeRecords(message.getOrphanedBuildsList()));
     }

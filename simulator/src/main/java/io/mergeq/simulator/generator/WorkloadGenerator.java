@@ -84,7 +84,8 @@ public final class WorkloadGenerator {
                 load.getValue(CANCEL_DELAY_S),
                 warmupS,
                 load.getValue(REPORT_FAILED_TARGETS) != 0,
-                load.getInteger(MAX_FAILED_TARGETS));
+                load.getInteger(MAX_FAILED_TARGETS),
+                List.of());
     }
 
     static int toLinesChanged(double sizeDeviation) {

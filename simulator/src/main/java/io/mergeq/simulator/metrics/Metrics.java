@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failP95Min the 95th percentile of the time from submission to failure
  * @param falseRejections the failed changes that have no active defect on the mainline and whose parent, if any, landed
+ * @param intermittentLanded the landed changes that have an intermittent defect
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.ALWAYS)
@@ -29,6 +30,7 @@ public record Metrics(
         @Nullable Double p99Min,
         @Nullable Double failP95Min,
         int falseRejections,
+        int intermittentLanded,
         double buildsPerChange,
         double buildMinutesPerChange,
         int maxActiveBuilds) {
@@ -45,6 +47,7 @@ public record Metrics(
                 computeMedian(runs, Metrics::p99Min),
                 computeMedian(runs, Metrics::failP95Min),
                 computeMedianCount(runs, Metrics::falseRejections),
+                computeMedianCount(runs, Metrics::intermittentLanded),
                 Objects.requireNonNull(computeMedian(runs, Metrics::buildsPerChange)),
                 Objects.requireNonNull(computeMedian(runs, Metrics::buildMinutesPerChange)),
                 computeMedianCount(runs, Metrics::maxActiveBuilds));

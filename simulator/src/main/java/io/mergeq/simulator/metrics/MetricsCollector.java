@@ -8,13 +8,15 @@ import io.mergeq.simulator.workload.WorkloadChange;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the {@link Metrics} of one run from its events. Build events must arrive in time order. */
 public final class MetricsCollector {
-    private record Outcome(FinalState state, double timeS) {}
+    private record Outcome(FinalState state, double timeS, int index) {}
 
     private final Workload workload;
     private final Map<String, Outcome> outcomes = new HashMap<>();
@@ -56,7 +58,7 @@ public final class MetricsCollector {
     }
 
     public void recordOutcome(double timeS, String changeId, FinalState state) {
-        outcomes.put(changeId, new Outcome(state, timeS));
+        outcomes.put(changeId, new Outcome(state, timeS, outcomes.size()));
     }
 
     public Metrics computeMetrics() {
@@ -72,7 +74,10 @@ public final class MetricsCollector {
                 getPercentileMin(landLatenciesS, 0.95),
                 getPercentileMin(landLatenciesS, 0.99),
                 getPercentileMin(getSortedLatenciesS(FinalState.FAILED), 0.95),
-                (int) getChanges(FinalState.FAILED).filter(this::isLandable).count(),
+                countFalseRejections(),
+                (int) getChanges(FinalState.LANDED)
+                        .filter(MetricsCollector::hasIntermittentDefect)
+                        .count(),
                 Metrics.roundValue((double) buildCount / divisor),
                 Metrics.roundValue(slotSeconds / 60 / divisor),
                 maxActiveBuildCount);
@@ -81,6 +86,31 @@ public final class MetricsCollector {
     private void accumulateSlotTime(double timeS) {
         slotSeconds += activeBuildCount * (timeS - lastBuildEventS);
         lastBuildEventS = timeS;
+    }
+
+    private int countFalseRejections() {
+        Set<String> overtakenIds = getChanges(FinalState.LANDED)
+                .flatMap(this::streamOvertakenConflicts)
+                .collect(Collectors.toSet());
+        return (int) getChanges(FinalState.FAILED)
+                .filter(change -> isLandable(change) && !overtakenIds.contains(change.id()))
+                .count();
+    }
+
+    /** Returns the earlier changes that conflict with {@code landed} and were still pending when it landed. */
+    private Stream<String> streamOvertakenConflicts(WorkloadChange landed) {
+        return landed.simulation().defects().stream()
+                .flatMap(defect -> Stream.ofNullable(defect.with()))
+                .filter(id -> getOutcomeIndex(id) > getOutcomeIndex(landed.id()));
+    }
+
+    private int getOutcomeIndex(String changeId) {
+        Outcome outcome = outcomes.get(changeId);
+        return outcome == null ? Integer.MAX_VALUE : outcome.index();
+    }
+
+    private static boolean hasIntermittentDefect(WorkloadChange change) {
+        return change.simulation().defects().stream().anyMatch(defect -> defect.probability() != null);
     }
 
     private boolean isLandable(WorkloadChange change) {

@@ -22,7 +22,12 @@ public record Workload(WorkloadHeader header, List<WorkloadChange> changes) {
         List<String> targetOrder = isStrictlyAscending(change.targets()) ? List.of() : change.targets();
         return change.simulation()
                 .withEnvironment(new SimulationEnvironment(
-                        header.seed(), change.id(), header.cancelDelayS(), maxFailedTargets, targetOrder));
+                        header.seed(),
+                        change.id(),
+                        header.cancelDelayS(),
+                        maxFailedTargets,
+                        targetOrder,
+                        header.createFarm()));
     }
 
     private static boolean isStrictlyAscending(List<String> targets) {

@@ -1,8 +1,12 @@
 package io.mergeq.simulator.workload;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.mergeq.api.simulation.FieldChecks;
+import io.mergeq.api.simulation.Incident;
+import io.mergeq.api.simulation.SimulatedFarm;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +24,8 @@ public record WorkloadHeader(
         double cancelDelayS,
         double warmupS,
         boolean reportFailedTargets,
-        int maxFailedTargets) {
+        int maxFailedTargets,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
     public static final String FORMAT = "workload/1";
 
     public WorkloadHeader {
@@ -29,6 +34,8 @@ public record WorkloadHeader(
         FieldChecks.requireSeconds("cancel_delay_s", cancelDelayS);
         FieldChecks.requireSeconds("warmup_s", warmupS);
         FieldChecks.requireRange("max_failed_targets", maxFailedTargets, 1, Integer.MAX_VALUE);
+        incidents.forEach(incident -> FieldChecks.requirePresent("incidents element", incident));
+        incidents = List.copyOf(incidents);
     }
 
     @JsonCreator
@@ -40,7 +47,8 @@ public record WorkloadHeader(
             @JsonProperty("cancel_delay_s") @Nullable Double cancelDelayS,
             @JsonProperty("warmup_s") @Nullable Double warmupS,
             @JsonProperty("report_failed_targets") @Nullable Boolean reportFailedTargets,
-            @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets) {
+            @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets,
+            @JsonProperty("incidents") @Nullable List<Incident> incidents) {
         checkFormat(format);
         return new WorkloadHeader(
                 format,
@@ -50,12 +58,17 @@ public record WorkloadHeader(
                 FieldChecks.requirePresent("cancel_delay_s", cancelDelayS),
                 FieldChecks.requirePresent("warmup_s", warmupS),
                 Objects.requireNonNullElse(reportFailedTargets, true),
-                Objects.requireNonNullElse(maxFailedTargets, 1));
+                Objects.requireNonNullElse(maxFailedTargets, 1),
+                Objects.requireNonNullElse(incidents, List.of()));
+    }
+
+    public SimulatedFarm createFarm() {
+        return new SimulatedFarm(SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents);
     }
 
     WorkloadHeader withBudget(int newBudget) {
         return new WorkloadHeader(
-                format, name, seed, newBudget, cancelDelayS, warmupS, reportFailedTargets, maxFailedTargets);
+                format, name, seed, newBudget, cancelDelayS, warmupS, reportFailedTargets, maxFailedTargets, incidents);
     }
 
     private static void checkFormat(@Nullable String format) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MetricsCollectorTest {
     @Test
     void usesNearestRankAfterWarmup() {
-        WorkloadHeader header = new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 1, 0, 1, true, 1);
+        WorkloadHeader header = new WorkloadHeader(WorkloadHeader.FORMAT, "test", 1, 1, 0, 1, true, 1, List.of());
         Workload workload = new Workload(
                 header,
                 IntStream.rangeClosed(0, 21)
@@ -48,9 +48,10 @@ class MetricsCollectorTest {
     @Test
     void computesMediansOverDefinedValues() {
         List<Metrics> runs = Stream.of(9.0, 1.0, null, 2.0, 4.0)
-                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, 0, 1, 1, 1))
+                .map(p99 -> new Metrics(5, 5, 0, 0, null, null, p99, null, 0, 0, 1, 1, 1))
                 .toList();
 
-        assertThat(Metrics.computeMedians(runs)).isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, 0, 1, 1, 1));
+        assertThat(Metrics.computeMedians(runs))
+                .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, 0, 0, 1, 1, 1));
     }
 }

@@ -37,7 +37,7 @@ class WorkloadFileTest {
 
         assertThat(workload.getSimulation(workload.changes().get(1)))
                 .isEqualTo(SimulationSpec.of(60, 0.5, List.of(new Defect("t", "a", null, 1)))
-                        .withEnvironment(new SimulationEnvironment(7, "b", 30, 1, List.of("v", "t"))));
+                        .withEnvironment(new SimulationEnvironment(7, "b", 30, 1, List.of("v", "t"), null)));
     }
 
     @Test

@@ -31,6 +31,10 @@ record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
         }
         Map<PathKey, List<FundedRun>> runningByPath = new HashMap<>();
         for (FundedRun started : runs.getFundedRuns()) {
+            // Checks of the mainline have no path, and differ in their targets, worker or time.
+            if (started.run().tree().isEmpty()) {
+                continue;
+            }
             List<FundedRun> running = runningByPath.computeIfAbsent(
                     new PathKey(started.run().kind(), started.run().tree()), unused -> new ArrayList<>());
             running.removeIf(

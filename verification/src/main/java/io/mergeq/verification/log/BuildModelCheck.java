@@ -63,7 +63,7 @@ final class BuildModelCheck implements PromiseCheck {
     public void onChangeLanded(LoggedChange change, String buildId) {
         requireTrue(
                 truth.getChange(change.id).simulation().defects().stream()
-                        .noneMatch(defect -> defect.isActiveIn(state::isLanded)),
+                        .noneMatch(defect -> defect.probability() == null && defect.isActiveIn(state::isLanded)),
                 "a defect of change %s reaches the mainline",
                 change);
     }

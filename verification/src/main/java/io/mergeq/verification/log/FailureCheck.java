@@ -7,7 +7,7 @@ import io.mergeq.core.ledger.BuildResult;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Checks that each failed change has evidence against it, and no matching pass. */
+/** Checks that each failed change has evidence against it, and fewer matching passes than it needs. */
 final class FailureCheck implements PromiseCheck {
     /** The failures that git reports at submission, or once the dependencies are final. */
     private static final Set<String> GIT_REASONS = Set.of("merge_conflict", "empty_diff", "push_rejected");
@@ -53,7 +53,9 @@ final class FailureCheck implements PromiseCheck {
         }
         requireTrue(
                 getBuilds(change, BuildResult.PASSED)
-                        .noneMatch(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes()),
+                                .filter(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes())
+                                .count()
+                        < change.requiredPassCount,
                 "change %s fails despite a passed build whose assumptions hold",
                 change);
     }

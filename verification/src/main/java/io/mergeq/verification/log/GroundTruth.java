@@ -75,6 +75,24 @@ final class GroundTruth {
         return BuildModel.computeBuild(request, this::getSimulation);
     }
 
+    /** Runs the build model for a check of the mainline. Every change of a workload has the same farm. */
+    SimulatedBuild computeCheck(LoggedBuild check, List<String> targets) {
+        BuildRequest.TreeChange anyChange =
+                new BuildRequest.TreeChange(new ChangeId(getChanges().get(0).id()), EMPTY_PAYLOAD);
+        return BuildModel.computeBuild(
+                new BuildRequest(
+                        new BuildId(0),
+                        check.kind,
+                        0,
+                        targets,
+                        List.of(anyChange),
+                        Set.of(),
+                        null,
+                        List.of(),
+                        Math.round(check.fundedAtS * 1000)),
+                this::getSimulation);
+    }
+
     private SimulationSpec getSimulation(BuildRequest.TreeChange change) {
         return simulations.computeIfAbsent(change.id().value(), id -> workload.getSimulation(getChange(id)));
     }

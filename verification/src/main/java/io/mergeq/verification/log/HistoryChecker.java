@@ -108,6 +108,12 @@ public final class HistoryChecker {
             state.releaseChange(released.change(), released.targets());
         } else if (event instanceof LogEvent.BuildsInvalidated invalidated) {
             state.invalidateBuilds(state.getChange(invalidated.change()));
+        } else if (event instanceof LogEvent.FailuresDiscarded discarded) {
+            state.getChange(discarded.change())
+                    .finishedBuilds
+                    .removeIf(build -> discarded.builds().contains(build.id));
+        } else if (event instanceof LogEvent.PassesRequired required) {
+            state.getChange(required.change()).requiredPassCount = required.passCount();
         } else if (event instanceof LogEvent.MainlineUpdated updated) {
             state.invalidateAffectedBuilds(updated.targets());
         }
@@ -143,7 +149,11 @@ public final class HistoryChecker {
         LoggedBuild build =
                 new LoggedBuild(event.build(), head, kind, state.nowS, included, excluded.collect(Collectors.toSet()));
         runChecks(check -> check.onBuildFunded(build));
-        build.expected = truth == null ? null : truth.computeBuild(build, state);
+        if (truth != null) {
+            build.expected = kind == BuildKind.MAINLINE_CHECK
+                    ? truth.computeCheck(build, Objects.requireNonNullElse(event.targets(), List.of()))
+                    : truth.computeBuild(build, state);
+        }
         state.addBuild(build);
     }
 

@@ -95,9 +95,12 @@ final class LogState {
     }
 
     void releaseChange(String id, List<String> targets) {
-        LoggedChange parent = getChange(id).parent;
+        LoggedChange held = getChange(id);
+        LoggedChange released = new LoggedChange(id, targets, held.parent == null ? null : getChange(held.parent.id));
+        released.fundedBuildCount = held.fundedBuildCount;
+        released.requiredPassCount = held.requiredPassCount;
         heldChangeIds.remove(id);
-        addChange(new LoggedChange(id, targets, parent == null ? null : getChange(parent.id)));
+        addChange(released);
     }
 
     /** Discards the finished builds of {@code change}, and the results of those that hold a slot. */

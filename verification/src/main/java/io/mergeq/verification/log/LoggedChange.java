@@ -26,6 +26,7 @@ final class LoggedChange {
 
     int fundedBuildCount;
     int invalidatedBuildCount;
+    int requiredPassCount = 1;
 
     @Nullable
     FinalState finalState;

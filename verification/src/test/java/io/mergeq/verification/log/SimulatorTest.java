@@ -102,9 +102,9 @@ class SimulatorTest {
 
         // Two builds fail change a at 200 s, and the only build of change b ends at 300 s.
         assertThat(runPolicy(workload, Policy.NO_SPECULATION, new ArrayList<>()))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 4.0, 4.0, 4.0, 3.33, 0, 1.5, 2.5, 1));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 4.0, 4.0, 4.0, 3.33, 0, 0, 1.5, 2.5, 1));
         assertThat(Oracle.runWorkload(workload))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, 1.67, 0, 1, 1.67, 2));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2));
     }
 
     @Test

@@ -16,6 +16,11 @@ record BuildDraws(double flake, long flakeTarget, double duration, double flakeT
                 readFraction(digest));
     }
 
+    /** Returns the value that decides whether the intermittent defects of change {@code changeId} are active in a build. */
+    static double computeDefectDraw(long seed, String id, int ordinal, String changeId) {
+        return readFraction(ByteBuffer.wrap(computeSha256(seed + ":" + id + ":" + ordinal + ":" + changeId)));
+    }
+
     private static double readFraction(ByteBuffer digest) {
         return (double) Integer.toUnsignedLong(digest.getInt()) / 0x1p32;
     }

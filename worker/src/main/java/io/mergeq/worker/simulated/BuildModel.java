@@ -1,8 +1,10 @@
 package io.mergeq.worker.simulated;
 
 import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
@@ -15,30 +17,45 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the result of a simulated build as a pure function of its request. */
 public final class BuildModel {
-    private static final Comparator<Defect> DETECTION_ORDER =
-            Comparator.comparingDouble(Defect::detectFraction).thenComparing(Defect::target);
+    private static final Comparator<Detection> DETECTION_ORDER =
+            Comparator.comparingDouble(Detection::fraction).thenComparing(Detection::target);
+
+    /** A defect or incident that fails a build after {@code fraction} of its duration. An outage has an empty target. */
+    private record Detection(double fraction, String target) {}
 
     private BuildModel() {}
 
-    /** Takes each change's ground truth from {@code getSpec}. */
+    /** Takes each change's ground truth from {@code getSpec}. A mainline check takes only the environment of its one change. */
     public static SimulatedBuild computeBuild(
             BuildRequest request, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
         SimulationSpec head = getSpec.apply(request.head());
         SimulationEnvironment environment = head.environment();
-        String hashId = Objects.requireNonNullElse(
-                environment.workloadId(), request.head().id().value());
+        boolean isCheck = request.kind() == BuildKind.MAINLINE_CHECK;
+        SimulatedFarm farm = environment.farm();
+        String hashId = getHashId(request.head(), getSpec);
         BuildDraws draws = BuildDraws.computeDraws(environment.seed(), hashId, request.ordinal());
-        double durationS = head.durationS() * (1 + head.durationVariation() * (2 * draws.duration() - 1));
+        double durationS = isCheck && farm != null
+                ? farm.mainlineCheckS()
+                : head.durationS() * (1 + head.durationVariation() * (2 * draws.duration() - 1));
 
         BuildReport report = BuildReport.of(BuildResult.PASSED);
-        List<Defect> defects = findDetectedDefects(request, getSpec);
-        if (!defects.isEmpty()) {
-            report = createFailure(defects.stream().map(Defect::target), environment);
-            durationS *= defects.get(0).detectFraction();
-        } else if (draws.flake() < head.flakeProbability()) {
+        List<Detection> detections = Stream.concat(
+                        streamIncidents(request, farm),
+                        isCheck
+                                ? Stream.empty()
+                                : findActiveDefects(request, getSpec).stream()
+                                        .map(defect -> new Detection(defect.detectFraction(), defect.target())))
+                .sorted(DETECTION_ORDER)
+                .toList();
+        if (!detections.isEmpty()) {
+            report = createFailure(
+                    detections.stream().map(Detection::target).takeWhile(target -> !target.isEmpty()), environment);
+            durationS *= detections.get(0).fraction();
+        } else if (!isCheck && draws.flake() < head.flakeProbability()) {
             List<String> targets = environment.targetOrder().isEmpty() ? request.targets() : environment.targetOrder();
             String drawnTarget = targets.get((int) (draws.flakeTarget() % targets.size()));
             report = createFailure(Stream.of(Objects.requireNonNullElse(head.flakeTarget(), drawnTarget)), environment);
@@ -47,13 +64,22 @@ public final class BuildModel {
         return new SimulatedBuild(report, toDuration(durationS), toDuration(environment.cancelDelayS()));
     }
 
-    /** Returns the active defects on the head's targets, in the order in which the build detects them. */
-    private static List<Defect> findDetectedDefects(
+    private static Stream<Detection> streamIncidents(BuildRequest request, @Nullable SimulatedFarm farm) {
+        return Stream.ofNullable(farm)
+                .flatMap(present -> present.listActiveIncidents(request.fundedAtMs()).stream())
+                .filter(incident -> incident.target() == null || buildsTarget(request, incident.target()))
+                .map(incident ->
+                        new Detection(incident.detectFraction(), Objects.requireNonNullElse(incident.target(), "")));
+    }
+
+    /** Returns the active defects on the head's targets. */
+    private static List<Defect> findActiveDefects(
             BuildRequest request, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
         List<Defect> defects = new ArrayList<>();
         for (BuildRequest.TreeChange change : request.changes()) {
             for (Defect defect : getSpec.apply(change).defects()) {
                 if (buildsTarget(request, defect.target())
+                        && isDrawn(defect, change, request, getSpec)
                         && defect.isActiveIn(id -> isInTree(request, new ChangeId(id)))) {
                     defects.add(defect);
                 }
@@ -63,14 +89,35 @@ public final class BuildModel {
         for (BuildRequest.TreeChange referrer : request.landedReferrers()) {
             for (Defect defect : getSpec.apply(referrer).defects()) {
                 if (buildsTarget(request, defect.target())
+                        && defect.probability() == null
                         && request.changes().stream()
                                 .anyMatch(change -> change.id().value().equals(defect.with()))) {
                     defects.add(defect);
                 }
             }
         }
-        defects.sort(DETECTION_ORDER);
+
         return defects;
+    }
+
+    private static boolean isDrawn(
+            Defect defect,
+            BuildRequest.TreeChange owner,
+            BuildRequest request,
+            Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
+        return defect.probability() == null
+                || BuildDraws.computeDefectDraw(
+                                getSpec.apply(request.head()).environment().seed(),
+                                getHashId(request.head(), getSpec),
+                                request.ordinal(),
+                                getHashId(owner, getSpec))
+                        < defect.probability();
+    }
+
+    private static String getHashId(
+            BuildRequest.TreeChange change, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
+        return Objects.requireNonNullElse(
+                getSpec.apply(change).environment().workloadId(), change.id().value());
     }
 
     private static boolean buildsTarget(BuildRequest request, String target) {

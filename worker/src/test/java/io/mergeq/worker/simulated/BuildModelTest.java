@@ -35,7 +35,8 @@ class BuildModelTest {
                         new Defect("other", null, null, 0.1)));
 
         for (int count = 0; count <= 3; count++) {
-            SimulationSpec head = PASSING.withEnvironment(new SimulationEnvironment(0, null, 30, count, List.of()));
+            SimulationSpec head =
+                    PASSING.withEnvironment(new SimulationEnvironment(0, null, 30, count, List.of(), null));
             BuildReport expected = new BuildReport(
                     BuildResult.FAILED, List.of("t2", "t3", "t1").subList(0, count), "");
             assertThat(computeBuild(0, Set.of(), dependency, head.withSpeedup(10)))
@@ -59,7 +60,7 @@ class BuildModelTest {
     @Test
     void derivesFlakesFromSha256OfSeedWorkloadIdAndOrdinal() {
         SimulationSpec head = SimulationSpec.of(100, 0.5, List.of())
-                .withEnvironment(new SimulationEnvironment(7, "original", 0, 1, List.of()));
+                .withEnvironment(new SimulationEnvironment(7, "original", 0, 1, List.of(), null));
 
         assertThat(IntStream.range(0, 10)
                         .mapToObj(ordinal -> String.join(

@@ -1,0 +1,24 @@
+package io.mergeq.api;
+
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.attribution.Outage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quarantine of a worker, or an outage of all builds.
+ *
+ * @param build a failed build, whose log shows the cause
+ */
+public record FaultStatus(long sinceMs, String build) {
+    public static @Nullable FaultStatus fromQuarantine(@Nullable Fault fault) {
+        return fault == null
+                ? null
+                : new FaultStatus(fault.sinceMs(), fault.build().toString());
+    }
+
+    public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {
+        return outage == null
+                ? null
+                : new FaultStatus(outage.sinceMs(), outage.build().toString());
+    }
+}

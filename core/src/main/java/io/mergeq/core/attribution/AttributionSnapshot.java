@@ -1,0 +1,47 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable copy of what the queue knows about the causes of failures. {@code AttributionState} documents the fields. */
+public record AttributionSnapshot(
+        List<Change> changes,
+        List<ChangeId> uncheckedChanges,
+        List<ChangeId> unconfirmedChanges,
+        List<AttributionCheck> runningChecks,
+        List<AttributionCheck> passedChecks,
+        List<Long> passFundingTimesMs,
+        Map<String, WorkerHealth> workers,
+        List<Fault> quarantines,
+        @Nullable Fault mainlineFault,
+        @Nullable MainlineBreakage breakage,
+        @Nullable Outage outage,
+        FailureStreak farmStreak,
+        long failedCheckDurationMs,
+        long meanPassDurationMs,
+        long nextBaselineAtMs) {
+    /** The state of a new queue, and of every queue under rules version 1. */
+    public static final AttributionSnapshot EMPTY = new AttributionSnapshot(
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            null,
+            null,
+            null,
+            FailureStreak.EMPTY,
+            0,
+            0,
+            0);
+
+    /** A pending change that needs several passes, or whose failure is deferred. */
+    public record Change(
+            ChangeId id, int requiredPassCount, @Nullable DeferredFailure deferredFailure) {}
+}
