@@ -1,6 +1,8 @@
 package io.mergeq.coordinator;
 
 import com.google.common.io.Closer;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
@@ -14,6 +16,8 @@ import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
+import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
+import io.mergeq.coordinator.pullrequests.PullRequestService;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
@@ -103,30 +107,36 @@ public final class CoordinatorNode implements AutoCloseable {
         BuildLogReader logs =
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
         transport.start();
-        Optional<BranchService> branches = openRepository(config, controller.getQueueService(), store);
-        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, branches)::close);
+        Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store);
+        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, repository)::close);
     }
 
-    private Optional<BranchService> openRepository(CoordinatorConfig config, QueueService service, QueueStore store)
-            throws IOException {
+    private Optional<RepositoryServices> openRepository(
+            CoordinatorConfig config, QueueService service, QueueStore store) throws IOException {
         if (config.repository().isEmpty()) {
             return Optional.empty();
         }
         RepositoryConfig repository = config.repository().get();
         Mirror mirror = Mirror.open(config.dataDirectory().resolve("mirror"), repository.url());
+        Optional<CodeHost> codeHost =
+                repository.codeHost().map(host -> CodeHosts.createClient(host, repository.landing()));
+        codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
+        Optional<PullRequestService> pullRequests =
+                codeHost.map(host -> PullRequestService.start(config, host, service, branches));
+        pullRequests.ifPresent(started -> addCloseAction(started::close));
         Lander lander = new Lander(
                 LandingQueue.of(service, store::findSubmission),
                 mirror,
                 new MainlineInspector(mirror, targets),
                 InstantSource.system(),
                 options,
-                LandingCheck.NONE);
+                pullRequests.map(LandingCheck.class::cast).orElse(LandingCheck.NONE));
         addCloseAction(LanderThread.start(service, lander)::close);
-        return Optional.of(branches);
+        return Optional.of(new RepositoryServices(branches, pullRequests));
     }
 
     /** Actions run in the reverse order of their addition. */

@@ -10,6 +10,7 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.RepositoryServices;
 import io.mergeq.coordinator.auth.Authenticator;
 import io.mergeq.coordinator.auth.SignInLinks;
 import io.mergeq.coordinator.backup.BackupWriter;
@@ -39,21 +40,27 @@ public final class HttpServer implements AutoCloseable {
     private final Javalin javalin;
 
     private HttpServer(
-            CoordinatorConfig config, QueueService service, BuildLogReader logs, Optional<BranchService> branches) {
+            CoordinatorConfig config,
+            QueueService service,
+            BuildLogReader logs,
+            Optional<RepositoryServices> repository) {
         watcher = VerdictWatcher.start(service);
         monitor = QueueMonitor.start(service, Clock.systemUTC());
         eventStreams = new EventStreamRoutes(service);
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
-            registerRoutes(settings.routes, config, service, logs, branches);
+            registerRoutes(settings.routes, config, service, logs, repository);
         });
     }
 
     /** Listens on the HTTP port of {@code config}, with TLS if that is configured. */
     public static HttpServer start(
-            CoordinatorConfig config, QueueService service, BuildLogReader logs, Optional<BranchService> branches) {
-        HttpServer server = new HttpServer(config, service, logs, branches);
+            CoordinatorConfig config,
+            QueueService service,
+            BuildLogReader logs,
+            Optional<RepositoryServices> repository) {
+        HttpServer server = new HttpServer(config, service, logs, repository);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -88,7 +95,7 @@ public final class HttpServer implements AutoCloseable {
             CoordinatorConfig config,
             QueueService service,
             BuildLogReader logs,
-            Optional<BranchService> branches) {
+            Optional<RepositoryServices> repository) {
         Clock clock = Clock.systemUTC();
         Authenticator authenticator = new Authenticator(config.credentials(), clock);
         ApiRouter router = new ApiRouter(
@@ -99,6 +106,10 @@ public final class HttpServer implements AutoCloseable {
                 longPollExecutor);
         new SessionRoutes(config, authenticator, new SignInLinks(config.nodeId(), clock), List.of())
                 .registerRoutes(router);
+        Optional<BranchService> branches = repository.map(RepositoryServices::branches);
+        repository
+                .flatMap(RepositoryServices::pullRequests)
+                .ifPresent(pullRequests -> new WebhookRoutes(config, service, pullRequests).registerRoutes(routes));
         new HealthRoutes(service).registerRoutes(routes);
         routes.get(
                 "/metrics",

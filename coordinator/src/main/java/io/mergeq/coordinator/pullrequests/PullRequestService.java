@@ -1,0 +1,106 @@
+package io.mergeq.coordinator.pullrequests;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.WebhookHint;
+import io.mergeq.codehost.reconciler.PreLandingReview;
+import io.mergeq.codehost.reconciler.PullRequestQueue;
+import io.mergeq.codehost.reconciler.ReconcilerLoop;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.http.ChangeReader;
+import io.mergeq.coordinator.http.PendingChangeLimit;
+import io.mergeq.coordinator.landing.LandingCheck;
+import io.mergeq.coordinator.reporting.ChangeExplainer;
+import io.mergeq.coordinator.reporting.RecentOutcomes;
+import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.replication.ReplicationStatus;
+import java.io.IOException;
+import java.time.Clock;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link ReconcilerLoop} while this coordinator leads, and checks pull requests before they land. */
+public final class PullRequestService implements LandingCheck, AutoCloseable {
+    private static final long ROLE_POLL_INTERVAL_MS = 100;
+
+    private final CodeHostConfig config;
+    private final CodeHost host;
+    private final QueueService service;
+    private final PullRequestQueue queue;
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("mergeq-pull-requests")
+                    .setDaemon(true)
+                    .build());
+    private @Nullable ReconcilerLoop loop;
+
+    private PullRequestService(
+            CoordinatorConfig coordinator, CodeHost host, QueueService service, BranchService branches) {
+        this.config =
+                coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
+        this.host = host;
+        this.service = service;
+        ChangeExplainer explainer = new ChangeExplainer(
+                service,
+                new RecentOutcomes(service::getHistory),
+                new ChangeReader(service, true)::readChange,
+                Clock.systemUTC());
+        this.queue = new ReplicatedPullRequestQueue(
+                service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer);
+    }
+
+    public static PullRequestService start(
+            CoordinatorConfig config, CodeHost host, QueueService service, BranchService branches) {
+        PullRequestService pullRequests = new PullRequestService(config, host, service, branches);
+        Future<?> unused = pullRequests.executor.scheduleWithFixedDelay(
+                pullRequests::updateLoop, 0, ROLE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return pullRequests;
+    }
+
+    /** Passes {@code hint} to the reconciler, and returns false if this coordinator runs none. */
+    public synchronized boolean acceptHint(WebhookHint hint) {
+        if (loop != null) {
+            loop.acceptHint(hint);
+        }
+        return loop != null;
+    }
+
+    @Override
+    public Set<ChangeId> findBlockedChanges(List<Submission> changes) throws IOException {
+        try {
+            return new PreLandingReview(host, queue)
+                    .findBlockedChanges(
+                            Lists.transform(changes, change -> change.spec().id()));
+        } catch (CodeHostException e) {
+            throw new IOException("the pull requests cannot be checked before landing: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        updateLoop();
+    }
+
+    private synchronized void updateLoop() {
+        boolean leads = !executor.isShutdown() && service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
+        if (leads && loop == null) {
+            loop = ReconcilerLoop.start(host, queue, config);
+        } else if (!leads && loop != null) {
+            loop.close();
+            loop = null;
+        }
+    }
+}
