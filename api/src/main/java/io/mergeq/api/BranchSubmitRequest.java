@@ -1,14 +1,17 @@
 package io.mergeq.api;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A branch of the cluster's repository to add to the queue.
  *
- * @param id chosen by the client; a repeated submission with the same id and ref has no effect, even if the ref has moved
+ * @param id chosen by the client; a repeated submission with the same id, ref and commit has no effect
  * @param ref a branch name, or a full name that starts with {@code refs/}
+ * @param expectedCommit the full id of the commit that {@code ref} must name; absent for any commit
  */
-public record BranchSubmitRequest(String id, String ref) {
+public record BranchSubmitRequest(
+        String id, String ref, @Nullable String expectedCommit) {
     private static final int MAX_REF_LENGTH = 1_000;
 
     /** Finds a violation of the rules of git-check-ref-format. */
@@ -21,5 +24,13 @@ public record BranchSubmitRequest(String id, String ref) {
         if (INVALID_REF.matcher(ref).find()) {
             throw ApiException.forField("ref", "must be a valid git branch name, got '" + ref + "'");
         }
+        if (expectedCommit != null && !expectedCommit.matches("[0-9a-f]{40}")) {
+            throw ApiException.forField(
+                    "expected_commit", "must be a full commit id of 40 lower-case hexadecimal digits");
+        }
+    }
+
+    public BranchSubmitRequest(String id, String ref) {
+        this(id, ref, null);
     }
 }

@@ -46,6 +46,12 @@ public final class SubmitCommand implements Callable<Integer> {
     private @Nullable String ref;
 
     @Option(
+            names = "--expected-commit",
+            paramLabel = "COMMIT",
+            description = "With --ref: refuse the branch unless it is at this full commit id.")
+    private @Nullable String expectedCommit;
+
+    @Option(
             names = {"--targets", "--target"},
             split = ",",
             paramLabel = "TARGET",
@@ -105,7 +111,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
     private Function<QueueClient, SubmitResponse> createSubmission(String changeId) {
         if (ref != null) {
-            BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref);
+            BranchSubmitRequest request = new BranchSubmitRequest(changeId, ref, expectedCommit);
             return client -> client.submitBranch(request);
         }
         List<String> targetNames = targets.stream().map(String::strip).toList();

@@ -29,6 +29,8 @@ final class SubmitOptionChecks {
                                     + " describes a simulated change; with --ref, the server reads the change from the repository");
                 }
             }
+        } else if (options.hasMatchedOption("--expected-commit")) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--expected-commit requires --ref");
         } else if (!options.hasMatchedOption("--targets")) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,

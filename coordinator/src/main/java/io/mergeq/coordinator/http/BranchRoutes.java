@@ -45,7 +45,8 @@ record BranchRoutes(
                         "requires a cluster with a repository, but this one simulates builds; submit targets instead, or create a cluster with --repository"));
         pendingLimit.admitBranch(new ChangeId(body.id()));
         SubmissionResult result = awaitResult(service.submitBranch(
-                new BranchRequest(new ChangeId(body.id()), body.ref(), call.getUserName(), call.isAdministrator())));
+                new BranchRequest(new ChangeId(body.id()), body.ref(), call.getUserName(), call.isAdministrator())
+                        .withExpectedCommit(body.expectedCommit())));
         if (result instanceof SubmissionResult.Accepted accepted) {
             return new SubmitResponse(accepted.id().value());
         }
