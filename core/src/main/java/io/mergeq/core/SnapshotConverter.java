@@ -70,8 +70,9 @@ final class SnapshotConverter {
         snapshot.sessions().forEach(state.ledger::putSession);
         state.closedSessions.addAll(snapshot.closedSessions());
         List<Build> builds = new ArrayList<>();
+        DependencyAccumulator accumulator = new DependencyAccumulator();
         for (QueueSnapshot.Change change : snapshot.changes()) {
-            builds.addAll(restoreChange(change, state).getBuilds());
+            builds.addAll(restoreChange(change, state, accumulator).getBuilds());
         }
         state.attribution.restoreSnapshot(snapshot.attribution(), state);
         state.attribution.quarantines.keySet().forEach(name -> state.ledger.setWorkerQuarantined(name, true));
@@ -96,7 +97,8 @@ final class SnapshotConverter {
         return state;
     }
 
-    private static PendingChange restoreChange(QueueSnapshot.Change stored, QueueState state) {
+    private static PendingChange restoreChange(
+            QueueSnapshot.Change stored, QueueState state, DependencyAccumulator accumulator) {
         PendingChange change = new PendingChange(stored.submission().spec(), stored.sequence(), stored.acceptedAtMs());
         change.urgent = stored.urgent();
         change.prioritized = stored.prioritized();
@@ -110,9 +112,7 @@ final class SnapshotConverter {
             state.mainline.heldChanges.put(change.getId(), change);
         }
         state.addPendingSubmission(stored.submission());
-        SequenceSet dependencies = stored.builds().isEmpty()
-                ? SequenceSet.EMPTY
-                : PendingChange.collectSequences(change.getDependencies());
+        SequenceSet dependencies = change.resolved ? SequenceSet.EMPTY : accumulator.addChange(change);
         for (BuildRecord record : stored.builds()) {
             SequenceSet included = state.graph.findSequences(record.spec().assumesLanded());
             SequenceSet omitted =

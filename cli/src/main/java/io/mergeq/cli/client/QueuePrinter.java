@@ -41,8 +41,9 @@ record QueuePrinter(OutputOptions output, Clock clock) {
         if (pause != null) {
             fields.addRow(
                     "Landing",
-                    "paused for " + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by "
-                            + pause.actor() + ": " + pause.reason());
+                    (pause.allowUrgent() ? "only urgent changes, paused for " : "paused for ")
+                            + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by " + pause.actor()
+                            + ": " + pause.reason());
         }
         FaultStatus outage = queue.outage();
         if (outage != null) {
