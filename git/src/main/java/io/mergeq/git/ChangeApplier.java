@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies changes to a mainline commit without a working tree. Builds and landings both get their commits here. */
@@ -16,8 +15,6 @@ public final class ChangeApplier {
      * so an old time makes it read the whole history.
      */
     public static final long TRIAL_TIME_S = 4_000_000_000L;
-
-    private static final int MAX_REPORTED_PATHS = 10;
 
     private final Mirror mirror;
     private final CommitOptions options;
@@ -89,11 +86,9 @@ public final class ChangeApplier {
             }
             SquashedMessage message = pendingMessage.run();
             if (!merge.clean()) {
-                return new ApplyResult(
-                        tip,
-                        commits,
-                        emptyChanges,
-                        new ApplyResult.Failure(id, describeConflict(merge.conflictingPaths())));
+                String conflict = new ConflictDescriber(mirror, merger)
+                        .describeConflict(tip, bases, change.commit(), merge.conflictingPaths());
+                return new ApplyResult(tip, commits, emptyChanges, new ApplyResult.Failure(id, conflict));
             }
             if (merge.tree().equals(tree)) {
                 emptyChanges.add(id);
@@ -120,12 +115,5 @@ public final class ChangeApplier {
             }
         }
         return new Restoration(result, restoredBases);
-    }
-
-    private static String describeConflict(List<String> paths) {
-        String listedPaths = paths.stream().limit(MAX_REPORTED_PATHS).collect(Collectors.joining(", "));
-        int omittedCount = paths.size() - MAX_REPORTED_PATHS;
-        return "merge conflict" + (paths.isEmpty() ? "" : " in " + listedPaths)
-                + (omittedCount > 0 ? " and " + omittedCount + " more files" : "");
     }
 }

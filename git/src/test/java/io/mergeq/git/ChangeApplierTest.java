@@ -9,6 +9,7 @@ import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +170,23 @@ class ChangeApplierTest {
         String expectedCommit = applyChange(change);
         mirror = Mirror.open(directory.resolve("second"), remote.getUrl());
         assertThat(applyChange(change)).isEqualTo(expectedCommit);
+    }
+
+    @Test
+    void namesTheConflictingChangeAndNotALaterEditOfTheSameFile() throws IOException {
+        String path = "a*.txt";
+        String text = "first\n" + "unchanged\n".repeat(10) + "last\n";
+        remote.pushToMainline(Map.of(path, text));
+        List<BuildRequest.TreeChange> changes = new ArrayList<>();
+        for (String id : List.of("culprit", "innocent", "head")) {
+            GitChange change =
+                    remote.createBranch(id, Map.of(path, text.replace(id.equals("innocent") ? "last" : "first", id)));
+            changes.add(new BuildRequest.TreeChange(new ChangeId(id), change.toPayload()));
+        }
+
+        ApplyResult result = new ChangeApplier(mirror).applyChanges(remote.resolveRevision("main"), changes, 0);
+
+        assertThat(result.failure().message()).isEqualTo("merge conflict in " + path + " with change culprit");
     }
 
     private String applyChange(GitChange change) throws IOException {

@@ -72,7 +72,7 @@ class CommandBuildExecutorTest {
                     .isEqualTo(new BuildReport(
                             BuildResult.FAILED,
                             List.of(),
-                            "change second: merge conflict in README",
+                            "change second: merge conflict in README with change first",
                             new MergeFailure(new ChangeId("second"), FailureReason.MERGE_CONFLICT)));
         }
     }
