@@ -15,6 +15,8 @@ public enum ErrorCode {
     CHANGE_LANDING(409, 1),
     /** Another control request has set the same setting since {@code control_version}. */
     STALE_CONTROL(409, 1),
+    /** The coordinators cannot change as requested. */
+    MEMBERSHIP_REFUSED(409, 1),
     /** The events after the cursor are no longer retained. */
     CURSOR_EXPIRED(410, 1),
     REQUEST_TOO_LARGE(413, 2),

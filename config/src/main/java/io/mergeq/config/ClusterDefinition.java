@@ -28,8 +28,6 @@ public record ClusterDefinition(
     public static final String ADMINISTRATOR_NAME = "admin";
     public static final int PORTS_PER_COORDINATOR = 2;
 
-    private static final String ALL_INTERFACES = "0.0.0.0";
-
     /**
      * Defines a cluster with one coordinator for each element of {@code hosts}. A coordinator serves HTTP on {@code basePort}
      * and gRPC on the next port; further coordinators on the same host take the following pairs.
@@ -101,13 +99,12 @@ public record ClusterDefinition(
     /** Returns the configuration of the peer at the zero-based {@code index}. */
     public CoordinatorConfig createCoordinatorConfig(int index, Path dataDirectory) {
         Peer self = peers.get(index);
-        String host = self.grpcAddress().host();
         User administrator = new User(ADMINISTRATOR_NAME, Role.ADMINISTRATOR, administratorToken.computeHash());
         return new CoordinatorConfig(
                 clusterId,
                 self.id(),
                 peers,
-                HostPort.isLoopback(host) ? host : ALL_INTERFACES,
+                self.getDefaultListenHost(),
                 dataDirectory,
                 budget,
                 policy,

@@ -34,9 +34,10 @@ public record CoordinatorConfig(
         Optional<RepositoryConfig> repository) {
     public static final int DEFAULT_BUDGET = 800;
 
-    /** The supported numbers of coordinators. */
+    /** The numbers of coordinators that a new cluster can have. */
     public static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 5);
 
+    private static final int MAX_PEER_COUNT = 7;
     private static final String FORMAT = "mergeq-coordinator/1";
 
     public CoordinatorConfig {
@@ -75,9 +76,9 @@ public record CoordinatorConfig(
         List<HostPort> addresses = peers.stream()
                 .flatMap(peer -> Stream.of(peer.grpcAddress(), peer.httpAddress()))
                 .toList();
-        if (!CLUSTER_SIZES.contains(peers.size())) {
+        if (peers.size() > MAX_PEER_COUNT) {
             throw section.createFieldError(
-                    "peers", "the peer count must be one of " + CLUSTER_SIZES + ", but was " + peers.size());
+                    "peers", "the peer count must be at most " + MAX_PEER_COUNT + ", but was " + peers.size());
         }
         if (Set.copyOf(ids).size() < ids.size() || Set.copyOf(addresses).size() < addresses.size()) {
             throw section.createFieldError(

@@ -23,6 +23,11 @@ public record Peer(String id, HostPort grpcAddress, HostPort httpAddress) {
                 .putField("http_address", httpAddress);
     }
 
+    /** Returns the interface that this coordinator binds in a generated configuration. */
+    String getDefaultListenHost() {
+        return HostPort.isLoopback(grpcAddress.host()) ? grpcAddress.host() : "0.0.0.0";
+    }
+
     public URI getHttpUrl(boolean usesTls) {
         return URI.create((usesTls ? "https://" : "http://") + httpAddress);
     }

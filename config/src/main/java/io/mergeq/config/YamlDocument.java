@@ -28,7 +28,7 @@ final class YamlDocument {
         PrivateFiles.replaceFile(file, new Yaml().dumpAsMap(convertValue(this, directory)));
     }
 
-    private static Object convertValue(Object value, Path directory) {
+    static Object convertValue(Object value, Path directory) {
         if (value instanceof YamlDocument document) {
             Map<String, Object> converted = new LinkedHashMap<>(document.fields);
             converted.replaceAll((key, field) -> convertValue(field, directory));

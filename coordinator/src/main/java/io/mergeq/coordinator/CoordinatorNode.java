@@ -29,8 +29,8 @@ import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.loop.ThreadEventLoop;
+import io.mergeq.replication.ManagedLog;
 import io.mergeq.replication.NodeTransport;
-import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.raft.RaftLogFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -92,7 +92,7 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
-        ReplicatedLog<Proposal> log = RaftLogFactory.startLog(
+        ManagedLog<Proposal> log = RaftLogFactory.startLog(
                 NodeOptions.createLogOptions(config),
                 transport,
                 new StateThreadAdapter(loop, replica, store, modeCheck));
@@ -108,7 +108,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
         transport.start();
         Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store);
-        addCloseAction(HttpServer.start(config, controller.getQueueService(), logs, repository)::close);
+        addCloseAction(HttpServer.start(
+                config, controller.getQueueService(), log.getMembershipService(), logs, repository)::close);
     }
 
     private Optional<RepositoryServices> openRepository(

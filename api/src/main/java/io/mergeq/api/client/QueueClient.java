@@ -59,6 +59,10 @@ public final class QueueClient {
         return new QueueClient(new ClientConfig(List.of(url), config.token(), config.tls()), retryTimeout);
     }
 
+    public MembershipClient getMembership() {
+        return new MembershipClient(transport);
+    }
+
     public ControlClient getControls() {
         return new ControlClient(this, transport);
     }

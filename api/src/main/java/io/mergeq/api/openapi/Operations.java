@@ -4,6 +4,7 @@ import static io.mergeq.api.openapi.Operation.Parameter.createQuery;
 import static io.mergeq.api.openapi.Operation.createGet;
 import static io.mergeq.api.openapi.Operation.createPost;
 
+import io.mergeq.api.AddCoordinatorRequest;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
@@ -19,10 +20,13 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.MembershipDetail;
 import io.mergeq.api.NodeStatus;
 import io.mergeq.api.PauseRequest;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.RecoveryReport;
+import io.mergeq.api.RecoveryRequest;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
@@ -121,6 +125,24 @@ final class Operations {
             createGet("/auth/methods", "listSignInMethods", "List the sign-in providers", SignInMethods.class),
             createGet("/v1/user", "getUser", "Identify the token's user", UserDetail.class),
             createGet("/v1/coordinators", "listCoordinators", "Read every coordinator's status", CoordinatorList.class),
+            createPost(
+                    "/v1/coordinators",
+                    "addCoordinator",
+                    "Add or replace a coordinator (administrators only)",
+                    AddCoordinatorRequest.class,
+                    MembershipDetail.class),
+            createPost(
+                    "/v1/coordinators/{name}/remove",
+                    "removeCoordinator",
+                    "Remove a coordinator (administrators only)",
+                    null,
+                    MembershipDetail.class),
+            createPost(
+                    "/v1/recovery",
+                    "recoverCluster",
+                    "Continue without lost coordinators (administrators only)",
+                    RecoveryRequest.class,
+                    RecoveryReport.class),
             createGet("/v1/cluster", "getCluster", "List the workers", ClusterStatus.class),
             createGet("/v1/events", "listEvents", "Read the event log", EventPage.class, EVENT_CURSOR, LIMIT, WAIT),
             createGet(

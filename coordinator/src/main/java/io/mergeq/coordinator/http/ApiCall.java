@@ -115,7 +115,7 @@ final class ApiCall {
         return getIdParameter("name");
     }
 
-    private String getIdParameter(String name) {
+    String getIdParameter(String name) {
         String id = context.pathParam(name);
         TextChecks.checkId(name, id);
         return id;

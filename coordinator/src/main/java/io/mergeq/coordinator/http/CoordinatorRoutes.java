@@ -4,22 +4,19 @@ import com.google.common.base.Suppliers;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.CoordinatorList.Coordinator;
-import io.mergeq.api.client.QueueClient;
-import io.mergeq.config.ClientConfig;
-import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.Peer;
-import io.mergeq.config.ServerTls;
-import io.mergeq.config.Token;
+import io.mergeq.api.NodeStatus;
+import io.mergeq.replication.Membership;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the health of every coordinator, because the web page may contact only its own. It needs no quorum. */
-record CoordinatorRoutes(CoordinatorConfig config) {
+record CoordinatorRoutes(PeerDirectory peers) {
     private static final long MAX_AGE_MS = 1_000;
 
     /** The cache limits this to one short-lived thread per coordinator. */
@@ -31,33 +28,29 @@ record CoordinatorRoutes(CoordinatorConfig config) {
         router.addGet("/v1/coordinators", call -> coordinators.get());
     }
 
-    /** Returns a client for the routes of {@code peer} that ignore the token. Its token belongs to no user. */
-    static QueueClient createAnonymousClient(CoordinatorConfig config, Peer peer) {
-        return new QueueClient(
-                new ClientConfig(
-                        List.of(config.getHttpUrl(peer)),
-                        Token.generate(),
-                        config.tls().map(ServerTls::trust)),
-                Duration.ZERO);
-    }
-
     private CoordinatorList probeCoordinators() {
-        List<CompletableFuture<Coordinator>> probes = config.peers().stream()
-                .map(peer -> CompletableFuture.supplyAsync(() -> probeCoordinator(peer), EXECUTOR))
+        Membership membership = peers.members().getMembership();
+        List<CompletableFuture<Coordinator>> probes = membership.getMemberIds().stream()
+                .map(id ->
+                        CompletableFuture.supplyAsync(() -> probeCoordinator(id, membership.isFullVoter(id)), EXECUTOR))
                 .toList();
         return new CoordinatorList(probes.stream().map(CompletableFuture::join).toList());
     }
 
-    private Coordinator probeCoordinator(Peer peer) {
-        URI url = peer.getHttpUrl(config.tls().isPresent());
+    private Coordinator probeCoordinator(String nodeId, boolean voter) {
+        Optional<URI> url = peers.findUrl(nodeId);
+        return new Coordinator(
+                nodeId,
+                url.map(URI::toString).orElse(null),
+                voter,
+                url.map(this::findStatus).orElse(null));
+    }
 
+    private @Nullable NodeStatus findStatus(URI url) {
         try {
-            return new Coordinator(
-                    peer.id(),
-                    url.toString(),
-                    createAnonymousClient(config, peer).getNodeStatus(url));
+            return peers.createAnonymousClient(url).getNodeStatus(url);
         } catch (ApiException e) {
-            return new Coordinator(peer.id(), url.toString(), null);
+            return null;
         }
     }
 }

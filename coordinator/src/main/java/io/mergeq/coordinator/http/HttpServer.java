@@ -20,6 +20,7 @@ import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.reporting.StatisticsReporter;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.replication.MembershipService;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
     private HttpServer(
             CoordinatorConfig config,
             QueueService service,
+            MembershipService members,
             BuildLogReader logs,
             Optional<RepositoryServices> repository) {
         watcher = VerdictWatcher.start(service);
@@ -50,7 +52,7 @@ public final class HttpServer implements AutoCloseable {
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
-            registerRoutes(settings.routes, config, service, logs, repository);
+            registerRoutes(settings.routes, config, service, members, logs, repository);
         });
     }
 
@@ -58,9 +60,10 @@ public final class HttpServer implements AutoCloseable {
     public static HttpServer start(
             CoordinatorConfig config,
             QueueService service,
+            MembershipService members,
             BuildLogReader logs,
             Optional<RepositoryServices> repository) {
-        HttpServer server = new HttpServer(config, service, logs, repository);
+        HttpServer server = new HttpServer(config, service, members, logs, repository);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -94,6 +97,7 @@ public final class HttpServer implements AutoCloseable {
             RoutesConfig routes,
             CoordinatorConfig config,
             QueueService service,
+            MembershipService members,
             BuildLogReader logs,
             Optional<RepositoryServices> repository) {
         Clock clock = Clock.systemUTC();
@@ -104,7 +108,8 @@ public final class HttpServer implements AutoCloseable {
                 new RequestBodyReader(
                         config.limits().maxRequestBytes(), config.limits().maxTargetsPerChange()),
                 longPollExecutor);
-        new SessionRoutes(config, authenticator, new SignInLinks(config.nodeId(), clock), List.of())
+        PeerDirectory peers = new PeerDirectory(config, members);
+        new SessionRoutes(peers, authenticator, new SignInLinks(config.nodeId(), clock), List.of())
                 .registerRoutes(router);
         Optional<BranchService> branches = repository.map(RepositoryServices::branches);
         repository
@@ -137,7 +142,8 @@ public final class HttpServer implements AutoCloseable {
         new ControlRoutes(service, queueRoutes).registerRoutes(router);
         new EventRoutes(service).registerRoutes(router);
         eventStreams.registerRoutes(router);
-        new CoordinatorRoutes(config).registerRoutes(router);
+        new CoordinatorRoutes(peers).registerRoutes(router);
+        new MembershipRoutes(members).registerRoutes(router);
         new BackupRoutes(new BackupWriter(service, config, clock)).registerRoutes(router);
         router.addGet("/v1/user", call -> new UserDetail(call.getUserName(), call.isAdministrator()));
     }

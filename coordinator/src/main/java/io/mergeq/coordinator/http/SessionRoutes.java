@@ -4,17 +4,13 @@ import io.javalin.http.HandlerType;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
-import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.auth.Authenticator;
 import io.mergeq.coordinator.auth.SignInLinks;
 import java.util.List;
 
 /** Starts browser sessions. None of its routes needs a quorum. */
 record SessionRoutes(
-        CoordinatorConfig config,
-        Authenticator authenticator,
-        SignInLinks links,
-        List<SignInMethods.Provider> providers) {
+        PeerDirectory peers, Authenticator authenticator, SignInLinks links, List<SignInMethods.Provider> providers) {
     void registerRoutes(ApiRouter router) {
         router.addPost("/v1/sessions", call -> new SessionToken(authenticator.exchangeToken(call.getToken())));
         router.addPost(
@@ -27,11 +23,9 @@ record SessionRoutes(
     /** Behind a load balancer, the request can reach another coordinator than the code's issuer. */
     private SessionToken redeemCode(SignInCode code) {
         String issuerId = SignInLinks.getIssuerId(code.code());
-        return config.peers().stream()
-                .filter(peer -> peer.id().equals(issuerId) && !issuerId.equals(config.nodeId()))
-                .findFirst()
-                .map(issuer ->
-                        CoordinatorRoutes.createAnonymousClient(config, issuer).redeemSignInCode(code))
+        return peers.findUrl(issuerId)
+                .filter(url -> !issuerId.equals(peers.config().nodeId()))
+                .map(url -> peers.createAnonymousClient(url).redeemSignInCode(code))
                 .orElseGet(() -> new SessionToken(links.redeemCode(code.code())));
     }
 }

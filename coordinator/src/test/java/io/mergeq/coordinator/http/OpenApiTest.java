@@ -92,6 +92,13 @@ class OpenApiTest {
         checkExchange("GET /v1/builds/b1/log", "", 404);
         checkExchange("POST /v1/branch-submissions", "{'id':'c','ref':'topic'}", 400);
         checkExchange("GET /v1/changes/absent", "", 404);
+        checkExchange("POST /v1/coordinators", "{'name':'d','replaces':'absent'}", 409);
+        checkExchange("POST /v1/coordinators", "{'name':'d'}", 200);
+        checkExchange("GET /v1/coordinators", "", 200);
+        checkExchange("POST /v1/recovery", "{'lost':['d']}", 200);
+        checkExchange("POST /v1/coordinators/d/remove", "", 200);
+        assertThat(server.sendPost("/v1/recovery", "{'lost':['d']}").statusCode())
+                .isEqualTo(403);
         checkExchange("POST /v1/sessions", "", 200);
         checkExchange("POST /v1/sign-in-codes", "", 200);
         checkExchange("POST /auth/redeem", "{'code':'unknown'}", 401);

@@ -83,6 +83,7 @@ final class ServerFixture implements AutoCloseable {
                         base.tls(),
                         Optional.empty()),
                 service,
+                new InMemoryMembershipService(base.peers()),
                 (build, offset) -> Optional.empty(),
                 Optional.empty());
         clientConfig = cluster.createClientConfig();

@@ -1,0 +1,207 @@
+package io.mergeq.cli.cluster;
+
+import com.google.common.io.MoreFiles;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.CertificateAuthority;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ClientTls;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.ConfigEditor;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.HostPort;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.Peer;
+import io.mergeq.config.PrivateFiles;
+import io.mergeq.config.ServerTls;
+import io.mergeq.config.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Makes the files in a cluster's directory follow a change of its coordinators. The caller holds the directory's lock. */
+final class CoordinatorEditor {
+    private static final String REMOVED_SUFFIX = ".removed";
+    private static final Pattern DIRECTORY_NAME =
+            Pattern.compile(NodeRole.COORDINATOR + "-(\\d{1,9})(" + Pattern.quote(REMOVED_SUFFIX) + ")?");
+
+    private final ClusterDirectory directory;
+    private final Map<Path, CoordinatorConfig> coordinators = new LinkedHashMap<>();
+    private final Map<Path, WorkerConfig> workers = new LinkedHashMap<>();
+    private final Map<Path, ClientConfig> clients = new LinkedHashMap<>();
+    private final CoordinatorConfig firstCoordinator;
+
+    /** Loads every file, so that an invalid one is reported before anything changes. */
+    CoordinatorEditor(ClusterDirectory directory) throws IOException {
+        this.directory = directory;
+        directory.listNodeDirectories(NodeRole.COORDINATOR).stream()
+                .map(NodeRole.COORDINATOR::getConfigFile)
+                .forEach(file -> coordinators.put(file, CoordinatorConfig.load(file)));
+        directory
+                .listWorkerConfigFiles()
+                .forEach(file -> workers.put(file, WorkerConfig.load(file, Optional.of("unused"))));
+        listClientConfigFiles().forEach(file -> clients.put(file, ClientConfig.load(file)));
+        firstCoordinator = coordinators.values().iterator().next();
+    }
+
+    QueueClient createClient() {
+        return new QueueClient(ClientConfig.load(directory.getClientConfigFile()));
+    }
+
+    boolean isLocalCluster() {
+        return firstCoordinator.tls().isEmpty();
+    }
+
+    boolean containsCoordinator(String name) {
+        return coordinators.values().stream().anyMatch(config -> config.nodeId().equals(name));
+    }
+
+    /** Chooses the name and the ports of a new coordinator. The name stays the same until its directory exists. */
+    Peer defineCoordinator(String host, Optional<Integer> basePort) throws IOException {
+        if (isLocalCluster() && !host.equals(HostPort.LOOPBACK_HOST)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "--host must be " + HostPort.LOOPBACK_HOST + ", because this cluster has no TLS");
+        }
+        if (basePort.orElse(0) >= HostPort.MAX_PORT) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--base-port must be less than " + HostPort.MAX_PORT);
+        }
+        List<HostPort> usedAddresses = firstCoordinator.peers().stream()
+                .flatMap(peer -> Stream.of(peer.httpAddress(), peer.grpcAddress()))
+                .toList();
+        String name = NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1);
+        Stream<Integer> defaultPorts = isLocalCluster()
+                ? Stream.generate(() -> LoopbackPorts.findFreeRange(ClusterDefinition.PORTS_PER_COORDINATOR))
+                : Stream.iterate(
+                        firstCoordinator.getSelf().httpAddress().port(),
+                        port -> port + ClusterDefinition.PORTS_PER_COORDINATOR);
+        return basePort.map(Stream::of)
+                .orElse(defaultPorts.limit(usedAddresses.size() + 1L))
+                .map(port -> new Peer(name, new HostPort(host, port + 1), new HostPort(host, port)))
+                .filter(peer ->
+                        !usedAddresses.contains(peer.httpAddress()) && !usedAddresses.contains(peer.grpcAddress()))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        ExitStatus.USAGE_ERROR, "--base-port and the next port must differ from " + usedAddresses));
+    }
+
+    /** Returns the directory of {@code added}, which is a copy of another coordinator's without its data and logs. */
+    Path addCoordinator(Peer added, List<String> removedNames) throws IOException {
+        Path staging = directory.root().resolve(added.id() + ".tmp");
+        PrivateFiles.createDirectories(staging);
+        List<Peer> peers = updatePeers(List.of(added), removedNames);
+        try (Stream<Path> files =
+                Files.list(coordinators.keySet().iterator().next().resolveSibling(""))) {
+            for (Path file : files.filter(Files::isRegularFile)
+                    .filter(file -> !String.valueOf(file.getFileName()).contains(".log"))
+                    .toList()) {
+                Files.copy(
+                        file,
+                        staging.resolve(file.getFileName()),
+                        StandardCopyOption.COPY_ATTRIBUTES,
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        ConfigEditor editor = new ConfigEditor(NodeRole.COORDINATOR.getConfigFile(staging));
+        editor.setSelf(added);
+        editor.setPeers(peers);
+        if (firstCoordinator.tls().isPresent()) {
+            editor.setTls(issueCertificate(
+                    staging,
+                    added.grpcAddress().host(),
+                    firstCoordinator.tls().get().trust()));
+        }
+        Path result = Files.move(staging, directory.root().resolve(added.id()));
+        archiveDirectories(removedNames);
+        return result;
+    }
+
+    void removeCoordinators(List<String> names) throws IOException {
+        updatePeers(List.of(), names);
+        archiveDirectories(names);
+    }
+
+    private List<Peer> updatePeers(List<Peer> added, List<String> removedNames) throws IOException {
+        Map<String, Peer> peersById = new LinkedHashMap<>();
+        Stream.concat(firstCoordinator.peers().stream(), added.stream())
+                .forEach(peer -> peersById.put(peer.id(), peer));
+        removedNames.forEach(peersById::remove);
+        List<Peer> peers = List.copyOf(peersById.values());
+        for (Map.Entry<Path, CoordinatorConfig> coordinator : coordinators.entrySet()) {
+            if (!removedNames.contains(coordinator.getValue().nodeId())) {
+                new ConfigEditor(coordinator.getKey()).setPeers(peers);
+            }
+        }
+        for (Path file : workers.keySet()) {
+            new ConfigEditor(file).setCoordinators(peers);
+        }
+        for (Path file : clients.keySet()) {
+            new ConfigEditor(file)
+                    .setUrls(peers.stream().map(firstCoordinator::getHttpUrl).toList());
+        }
+        return peers;
+    }
+
+    /** The key of the cluster's authority is not kept, so a new authority signs the certificate, and every node trusts both. */
+    private ServerTls issueCertificate(Path nodeDirectory, String host, ClientTls currentTrust) throws IOException {
+        String currentAuthorities = Files.readString(currentTrust.trustedCertificate());
+        ServerTls tls = new CertificateAuthority().writeServerTls(nodeDirectory, host);
+        String newAuthority = Files.readString(tls.trust().trustedCertificate());
+        appendText(tls.trust().trustedCertificate(), currentAuthorities);
+        Set<ClientTls> trustFiles = new HashSet<>();
+        coordinators
+                .values()
+                .forEach(config -> config.tls().map(ServerTls::trust).ifPresent(trustFiles::add));
+        workers.values().forEach(config -> config.tls().ifPresent(trustFiles::add));
+        clients.values().forEach(config -> config.tls().ifPresent(trustFiles::add));
+        for (ClientTls trust : trustFiles) {
+            appendText(trust.trustedCertificate(), newAuthority);
+        }
+        return tls;
+    }
+
+    private void archiveDirectories(List<String> names) throws IOException {
+        List<LocalNode> nodes = LocalCluster.load(directory).listNodes(NodeRole.COORDINATOR).stream()
+                .filter(node -> names.contains(node.name()))
+                .toList();
+        LocalCluster.stopNodes(nodes);
+        for (LocalNode node : nodes) {
+            Files.move(node.directory(), Path.of(node.directory() + REMOVED_SUFFIX));
+        }
+    }
+
+    private List<Path> listClientConfigFiles() throws IOException {
+        Path users = directory.root().resolve("users");
+        List<Path> userDirectories = Files.isDirectory(users) ? MoreFiles.listFiles(users) : List.of();
+        return Stream.concat(Stream.of(directory.root()), userDirectories.stream())
+                .map(parent -> parent.resolve(ClientOptions.CONFIG_FILE_NAME))
+                .filter(Files::exists)
+                .toList();
+    }
+
+    private int findHighestNumber() throws IOException {
+        try (Stream<Path> entries = Files.list(directory.root())) {
+            return entries.map(entry -> DIRECTORY_NAME.matcher(String.valueOf(entry.getFileName())))
+                    .filter(Matcher::matches)
+                    .mapToInt(name -> Integer.parseInt(name.group(1)))
+                    .max()
+                    .orElse(0);
+        }
+    }
+
+    private static void appendText(Path file, String text) throws IOException {
+        PrivateFiles.replaceFile(file, Files.readString(file).stripTrailing() + "\n" + text);
+    }
+}

@@ -1,0 +1,85 @@
+package io.mergeq.coordinator.http;
+
+import io.mergeq.api.AddCoordinatorRequest;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.MembershipDetail;
+import io.mergeq.api.RecoveryReport;
+import io.mergeq.api.RecoveryRequest;
+import io.mergeq.protocol.storage.CommandBatchCodec;
+import io.mergeq.replication.Membership;
+import io.mergeq.replication.MembershipException;
+import io.mergeq.replication.MembershipService;
+import io.mergeq.replication.RecoveryPlan;
+import io.mergeq.replication.ReplicationException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets administrators add, remove and replace coordinators, and recover a cluster that has permanently lost some. */
+record MembershipRoutes(MembershipService members) {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipRoutes.class);
+
+    void registerRoutes(ApiRouter router) {
+        addRoute(router, "/v1/coordinators", call -> {
+            AddCoordinatorRequest request = call.readBody(AddCoordinatorRequest.class);
+            return changeMembers(call, request.name(), request.replaces());
+        });
+        addRoute(
+                router,
+                "/v1/coordinators/{name}/remove",
+                call -> changeMembers(call, null, call.getIdParameter("name")));
+        addRoute(router, "/v1/recovery", this::recoverCluster);
+    }
+
+    private static void addRoute(ApiRouter router, String path, ApiRouter.Handler handler) {
+        router.addPost(path, call -> {
+            if (!call.isAdministrator()) {
+                throw new ApiException(
+                        ErrorCode.PERMISSION_DENIED, "only an administrator may change the coordinators");
+            }
+            call.checkParameters();
+            try {
+                return handler.handleCall(call);
+            } catch (MembershipException e) {
+                throw new ApiException(ErrorCode.MEMBERSHIP_REFUSED, String.valueOf(e.getMessage()));
+            } catch (ReplicationException e) {
+                throw new ApiException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private MembershipDetail changeMembers(ApiCall call, @Nullable String addedId, @Nullable String removedId) {
+        Membership membership = members.changeMembers(addedId, removedId);
+        LOG.info("User {} changed the coordinators to {}", call.getUserName(), membership.getMemberIds());
+        return new MembershipDetail(List.copyOf(membership.voterIds()), List.copyOf(membership.learnerIds()));
+    }
+
+    private RecoveryReport recoverCluster(ApiCall call) {
+        RecoveryRequest request = call.readBody(RecoveryRequest.class);
+        boolean confirmed = Boolean.TRUE.equals(request.confirm());
+        RecoveryPlan plan = members.recoverCluster(Set.copyOf(request.lost()), confirmed);
+        String possibleLoss = describePossibleLoss(plan);
+        if (confirmed) {
+            LOG.warn("User {} declared {} lost. {}", call.getUserName(), request.lost(), possibleLoss);
+        }
+        return new RecoveryReport(confirmed, List.copyOf(plan.survivorIds()), plan.majorityLost(), possibleLoss);
+    }
+
+    private static String describePossibleLoss(RecoveryPlan plan) {
+        if (!plan.majorityLost()) {
+            return "Every acknowledged request was synced on a survivor. Requests are lost only if a survivor's disk has also been"
+                    + " erased, damaged or replaced with an older copy.";
+        }
+        return "The lost coordinators could acknowledge requests without the survivors. Any request or verdict after the survivors' last log entry"
+                + plan.lastEntry()
+                        .map(entry -> ", from "
+                                + Instant.ofEpochMilli(CommandBatchCodec.decodeEntry(entry.toByteArray())
+                                        .timeMs()) + " or later,")
+                        .orElse("")
+                + " is lost. Running builds are aborted and started again; stop the workers first if the budget must hold meanwhile.";
+    }
+}
