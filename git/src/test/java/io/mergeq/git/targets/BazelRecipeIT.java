@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -20,10 +21,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the scripts of {@code recipes/bazel} on a real workspace. It is skipped unless {@code bazel} is on the path. */
 class BazelRecipeIT {
-    private static final Path RECIPE_DIRECTORY = Path.of("../recipes/bazel").toAbsolutePath();
+    private static final Path RECIPE_DIRECTORY =
+            Path.of("../recipes/bazel").toAbsolutePath().normalize();
 
     @TempDir
     Path directory;
+
+    /** Its sandbox holds a Bazel server, so each test has one. */
+    private TargetAnalyzer analyzer;
+
+    private Mirror mirror;
 
     @BeforeEach
     void installBazelWrapper() throws Exception {
@@ -38,10 +45,8 @@ class BazelRecipeIT {
 
     @AfterEach
     void stopBazelServers() throws Exception {
-        for (String workspace : List.of("clone", "mirror-targets/checkout")) {
-            if (Files.isDirectory(directory.resolve(workspace))) {
-                runShell(directory.resolve(workspace), "bazel shutdown");
-            }
+        if (Files.isDirectory(directory.resolve("clone"))) {
+            runShell(directory.resolve("clone"), "bazel shutdown");
         }
     }
 
@@ -138,12 +143,22 @@ class BazelRecipeIT {
     }
 
     private TargetImpact analyzeBranch(TestRemote remote, String branch) throws IOException {
-        Mirror mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
+        if (analyzer == null) {
+            mirror = Mirror.open(directory.resolve("coordinator/mirror"), remote.getUrl());
+            String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
+            SandboxConfig sandbox = new SandboxConfig(
+                    SandboxConfig.DEFAULT.type(),
+                    List.of(RECIPE_DIRECTORY),
+                    List.of(directory),
+                    List.of(),
+                    Optional.empty());
+            analyzer = TargetAnalyzer.create(
+                    mirror,
+                    new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5))
+                            .withSandbox(sandbox));
+        }
         String commit = remote.resolveRevision(branch);
         mirror.fetchCommits(List.of(commit));
-        String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
-        TargetAnalyzer analyzer = TargetAnalyzer.create(
-                mirror, new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(5)));
         return analyzer.analyzeDiff(remote.resolveRevision("main"), commit).computeImpact(Map.of(), Integer.MAX_VALUE);
     }
 
