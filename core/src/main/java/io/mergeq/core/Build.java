@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.SequenceSet;
 import java.util.List;
 import java.util.TreeSet;
@@ -97,11 +98,25 @@ public final class Build {
     }
 
     void recordCancelRequest(CancelReason reason) {
-        record = new BuildRecord(record.spec(), reason, record.completion(), record.contradictedTargets());
+        record = new BuildRecord(
+                record.spec(), reason, record.completion(), record.contradictedTargets(), record.jobUrl());
+    }
+
+    /** Records the CI job of {@code session}, which holds this build. */
+    void recordJob(WorkerSession session) {
+        if (session.claim() != null) {
+            record = new BuildRecord(
+                    record.spec(),
+                    record.cancelReason(),
+                    record.completion(),
+                    record.contradictedTargets(),
+                    session.claim().url());
+        }
     }
 
     void recordCompletion(BuildCompletion completion) {
-        record = new BuildRecord(record.spec(), record.cancelReason(), completion, record.contradictedTargets());
+        record = new BuildRecord(
+                record.spec(), record.cancelReason(), completion, record.contradictedTargets(), record.jobUrl());
     }
 
     void recordContradiction(List<String> targets) {
@@ -110,6 +125,7 @@ public final class Build {
         }
         TreeSet<String> union = new TreeSet<>(record.contradictedTargets());
         union.addAll(targets);
-        record = new BuildRecord(record.spec(), record.cancelReason(), record.completion(), List.copyOf(union));
+        record = new BuildRecord(
+                record.spec(), record.cancelReason(), record.completion(), List.copyOf(union), record.jobUrl());
     }
 }

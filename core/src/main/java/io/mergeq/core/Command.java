@@ -3,6 +3,7 @@ package io.mergeq.core;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
@@ -166,6 +167,19 @@ public sealed interface Command {
         /** Opens the session of an in-process worker, which needs no lease. */
         public OpenSession(SessionId session, String workerName, int slotCount) {
             this(session, workerName, slotCount, 0);
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Makes a CI job the worker of an unclaimed session. The same claim may be repeated; any other is rejected. */
+    record ClaimSession(SessionId session, JobClaim claim) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V2;
         }
 
         @Override

@@ -26,6 +26,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.OpenSession command) throws X;
 
+    void visit(Command.ClaimSession command) throws X;
+
     void visit(Command.SetSessionSuspected command) throws X;
 
     void visit(Command.CloseSession command) throws X;

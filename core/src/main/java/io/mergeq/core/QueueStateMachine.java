@@ -165,6 +165,11 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.ClaimSession claim) throws CommandRejectedException {
+            sessions.claimSession(claim);
+        }
+
+        @Override
         public void visit(Command.SetSessionSuspected suspicion) throws CommandRejectedException {
             sessions.setSessionSuspected(suspicion.session(), suspicion.suspected());
         }

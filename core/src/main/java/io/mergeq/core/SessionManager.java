@@ -45,13 +45,23 @@ final class SessionManager {
         }
     }
 
+    void claimSession(Command.ClaimSession command) throws CommandRejectedException {
+        WorkerSession session = requireSession(command.session());
+        if (!session.isUnclaimed() && !command.claim().equals(session.claim())) {
+            throw new CommandRejectedException(UNKNOWN_SESSION, "session " + session.id() + " already has a worker");
+        }
+        WorkerSession claimed = session.withClaim(command.claim());
+        state.ledger.putSession(claimed);
+        state.ledger.getSessionBuilds(session.id()).forEach(build -> build.recordJob(claimed));
+    }
+
     void setSessionSuspected(SessionId id, boolean suspected) throws CommandRejectedException {
         WorkerSession current = requireSession(id);
         if (current.suspected() == suspected) {
             return;
         }
-        WorkerSession updated =
-                new WorkerSession(id, current.workerName(), current.slotCount(), current.leaseMs(), suspected);
+        WorkerSession updated = new WorkerSession(
+                id, current.workerName(), current.slotCount(), current.leaseMs(), suspected, current.claim());
         state.ledger.putSession(updated);
         state.events.add(new QueueEvent.SessionSuspicionChanged(updated));
         if (suspected) {

@@ -203,6 +203,7 @@ public final class SlotLedger {
         chargedBuilds.put(build.getId(), build);
         getCountsByKind(build).merge(build.getKind(), 1, Integer::sum);
         SessionSlots slots = getSessionSlots(build);
+        build.recordJob(slots.session);
         updateSession(slots, () -> slots.builds.add(build));
     }
 

@@ -10,14 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contradictedTargets the head's targets that are affected by a dependency whose outcome differs from what the
  *     build assumed, sorted. Here a probe assumes that no dependency it omits lands.
+ * @param jobUrl the page of the CI job that runs the build, if any
  */
 public record BuildRecord(
         BuildSpec spec,
         @Nullable CancelReason cancelReason,
         @Nullable BuildCompletion completion,
-        List<String> contradictedTargets) {
+        List<String> contradictedTargets,
+        @Nullable String jobUrl) {
     public BuildRecord {
         contradictedTargets = List.copyOf(contradictedTargets);
+    }
+
+    public BuildRecord(
+            BuildSpec spec,
+            @Nullable CancelReason cancelReason,
+            @Nullable BuildCompletion completion,
+            List<String> contradictedTargets) {
+        this(spec, cancelReason, completion, contradictedTargets, null);
     }
 
     public BuildState state() {

@@ -8,6 +8,23 @@ public record SessionId(String value) {
      */
     public static final SessionId PREVIOUS_EPOCH = new SessionId("previous-epoch");
 
+    /** Sorts after every other id, so that a worker with a free slot is chosen before a job. */
+    private static final String JOB_PREFIX = "~";
+
+    /** Returns the id of a session for a CI job. Older ids sort first, so builds prefer jobs that have been launched. */
+    public static SessionId forJob(long openedAtMs, String workerName) {
+        return new SessionId(JOB_PREFIX + openedAtMs + ":" + workerName);
+    }
+
+    public boolean isJobSession() {
+        return value.startsWith(JOB_PREFIX);
+    }
+
+    /** Returns the {@code workerName} of {@link #forJob}. */
+    public String getJobWorkerName() {
+        return value.substring(value.indexOf(':') + 1);
+    }
+
     @Override
     public String toString() {
         return value;

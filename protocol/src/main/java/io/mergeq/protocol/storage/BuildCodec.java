@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
@@ -93,13 +94,28 @@ public final class BuildCodec {
     }
 
     static TypesProto.WorkerSession encodeSession(WorkerSession session) {
-        return TypesProto.WorkerSession.newBuilder()
+        var message = TypesProto.WorkerSession.newBuilder()
                 .setId(session.id().value())
                 .setWorkerName(session.workerName())
                 .setSlotCount(session.slotCount())
                 .setLeaseMs(session.leaseMs())
-                .setSuspected(session.suspected())
-                .build();
+                .setSuspected(session.suspected());
+        if (session.claim() != null) {
+            message.setClaim(encodeClaim(session.claim()));
+        }
+        return message.build();
+    }
+
+    static TypesProto.JobClaim encodeClaim(JobClaim claim) {
+        var message = TypesProto.JobClaim.newBuilder().setId(claim.id());
+        if (claim.url() != null) {
+            message.setUrl(claim.url());
+        }
+        return message.build();
+    }
+
+    static JobClaim decodeClaim(TypesProto.JobClaim message) {
+        return new JobClaim(message.getId(), message.hasUrl() ? message.getUrl() : null);
     }
 
     static WorkerSession decodeSession(TypesProto.WorkerSession message) {
@@ -108,7 +124,8 @@ public final class BuildCodec {
                 message.getWorkerName(),
                 message.getSlotCount(),
                 message.getLeaseMs(),
-                message.getSuspected());
+                message.getSuspected(),
+                message.hasClaim() ? decodeClaim(message.getClaim()) : null);
     }
 
     private static TypesProto.BuildRecord encodeRecord(BuildRecord record) {
@@ -117,6 +134,9 @@ public final class BuildCodec {
                 .addAllContradictedTargets(record.contradictedTargets());
         if (record.cancelReason() != null) {
             message.setCancelReason(EnumCodec.convertEnum(record.cancelReason(), TypesProto.CancelReason.class));
+        }
+        if (record.jobUrl() != null) {
+            message.setJobUrl(record.jobUrl());
         }
         BuildCompletion completion = record.completion();
         if (completion != null) {
@@ -133,7 +153,8 @@ public final class BuildCodec {
                 decodeSpec(message.getSpec()),
                 message.hasCancelReason() ? EnumCodec.convertEnum(message.getCancelReason(), CancelReason.class) : null,
                 message.hasCompletion() ? decodeCompletion(message.getCompletion()) : null,
-                message.getContradictedTargetsList());
+                message.getContradictedTargetsList(),
+                message.hasJobUrl() ? message.getJobUrl() : null);
     }
 
     private static BuildCompletion decodeCompletion(TypesProto.BuildCompletion message) {

@@ -67,6 +67,11 @@ public final class CommandCodec {
                 yield new Command.OpenSession(
                         new SessionId(open.getSession()), open.getWorkerName(), open.getSlotCount(), open.getLeaseMs());
             }
+            case CLAIM_SESSION -> {
+                var claim = message.getClaimSession();
+                yield new Command.ClaimSession(
+                        new SessionId(claim.getSession()), BuildCodec.decodeClaim(claim.getClaim()));
+            }
             case SET_SESSION_SUSPECTED -> {
                 var suspicion = message.getSetSessionSuspected();
                 yield new Command.SetSessionSuspected(new SessionId(suspicion.getSession()), suspicion.getSuspected());
@@ -209,6 +214,13 @@ public final class CommandCodec {
                     .setWorkerName(open.workerName())
                     .setSlotCount(open.slotCount())
                     .setLeaseMs(open.leaseMs());
+        }
+
+        @Override
+        public void visit(Command.ClaimSession claim) {
+            message.getClaimSessionBuilder()
+                    .setSession(claim.session().value())
+                    .setClaim(BuildCodec.encodeClaim(claim.claim()));
         }
 
         @Override
