@@ -23,10 +23,13 @@ import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
+import io.mergeq.simulator.workload.WorkloadControl;
 import io.mergeq.worker.simulated.BuildModel;
 import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -58,6 +61,10 @@ public final class Simulator {
     private final MetricsCollector metrics;
     private final Planner planner;
     private final Consumer<Transition> listener;
+
+    /** The controls of the current instant, which follow its submissions. */
+    private final List<WorkloadControl> dueControls = new ArrayList<>();
+
     private int submittedCount;
     private int instantRoundCount;
     private long lastProgressAtMs;
@@ -90,6 +97,9 @@ public final class Simulator {
         applyCommand(new Command.InitializeQueue(budget));
         applyCommand(new Command.OpenSession(new SessionId(PRINCIPAL), PRINCIPAL, budget));
         scheduleNextSubmission();
+        workload.header()
+                .controls()
+                .forEach(control -> scheduleTaskAt(control.timeS(), () -> dueControls.add(control)));
         while (submittedCount < workload.changes().size()
                 || hasUndecidedChanges()
                 || !queue.getLedger().getChargedBuilds().isEmpty()) {
@@ -108,6 +118,8 @@ public final class Simulator {
                 instantRoundCount = 0;
             }
             loop.advanceTime(nextMs - nowMs);
+            dueControls.forEach(control -> applyCommand(control.toCommand()));
+            dueControls.clear();
             if (queue.getAttribution().getNextTimerAtMs() <= nextMs) {
                 applyCommand(new Command.AdvanceTime());
             }

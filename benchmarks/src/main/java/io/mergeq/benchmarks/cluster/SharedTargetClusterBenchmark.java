@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Measures a cluster whose pending changes all share one target. Landing is paused, so that the queue keeps its length. */
+/** Measures a cluster whose pending changes all share one target.  */
 @Command(name = "cluster-shared-target", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class SharedTargetClusterBenchmark implements Callable<Integer> {
     private static final int WORKER_COUNT = 4;
@@ -37,6 +37,8 @@ public final class SharedTargetClusterBenchmark implements Callable<Integer> {
     @Option(names = "--build-seconds", description = "The duration of a build.")
     private int buildDurationS = 5;
 
+    private int submittedCount;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SharedTargetClusterBenchmark()).execute(arguments));
     }
@@ -46,10 +48,10 @@ public final class SharedTargetClusterBenchmark implements Callable<Integer> {
         try (BenchmarkCluster cluster = BenchmarkCluster.start(launchOptions, WORKER_COUNT, BUDGET)) {
             List<QueueClient> clients = cluster.createClients();
             QueueClient client = clients.get(0);
-            client.getControls().pauseLanding("benchmark");
+
             for (int pendingCount : pendingCounts) {
                 submitChanges(client, pendingCount);
-                measureReads(clients, "change-" + (pendingCount - 1));
+                measureReads(clients, "change-" + (submittedCount - 1));
                 for (NodeReport node : cluster.listNodes()) {
                     if (node.leader()) {
                         HistoryBenchmark.printLiveHeap(
@@ -59,17 +61,15 @@ public final class SharedTargetClusterBenchmark implements Callable<Integer> {
                     }
                 }
             }
-            long startNs = System.nanoTime();
-            QueueSummary queue = client.getControls().resumeLanding();
-            System.out.printf(
-                    "resume landed %d changes in %.2f s%n", queue.landedCount(), (System.nanoTime() - startNs) / 1e9);
         }
         return 0;
     }
 
     private void submitChanges(QueueClient client, int pendingCount) {
         SimulationSpec simulation = SimulationSpec.of(buildDurationS, 0, List.of());
-        List<SubmitRequest> requests = IntStream.range(client.getQueueSummary().pendingCount(), pendingCount)
+        int firstIndex = submittedCount;
+        submittedCount += pendingCount - client.getQueueSummary().pendingCount();
+        List<SubmitRequest> requests = IntStream.range(firstIndex, submittedCount)
                 .mapToObj(index -> new SubmitRequest(
                         "change-" + index, "author-" + index, null, List.of("shared"), 50, null, simulation))
                 .toList();
@@ -82,7 +82,7 @@ public final class SharedTargetClusterBenchmark implements Callable<Integer> {
     }
 
     private void measureReads(List<QueueClient> clients, String lastId) throws InterruptedException {
-        long firstCursor = clients.get(0).getQueueSummary().eventCursor();
+        long previousLandedCount = clients.get(0).getQueueSummary().landedCount();
         Latencies latencies = new Latencies();
         long endNs = System.nanoTime() + Duration.ofSeconds(durationS).toNanos();
         while (System.nanoTime() < endNs) {
@@ -93,8 +93,8 @@ public final class SharedTargetClusterBenchmark implements Callable<Integer> {
         }
         QueueSummary queue = clients.get(0).getQueueSummary();
         System.out.printf(
-                "read of the last change: %s%n%d events, %d builds running%n",
-                latencies, queue.eventCursor() - firstCursor, queue.runningBuildCount());
+                "read of the last change: %s%n%d landed, %d builds running%n",
+                latencies, queue.landedCount() - previousLandedCount, queue.runningBuildCount());
     }
 
     private static void measureCall(Latencies latencies, Runnable call) {

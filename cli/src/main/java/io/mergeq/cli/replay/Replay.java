@@ -141,6 +141,9 @@ public final class Replay {
             warnings.println("warning: the workers have " + queue.workerSlotCount()
                     + " slots, fewer than the budget of " + queue.budget());
         }
+        if (!workload.header().controls().isEmpty()) {
+            warnings.println("warning: a replay does not apply the workload's controls");
+        }
         if (queue.pendingCount() > 0) {
             warnings.println(
                     "warning: " + queue.pendingCount()

@@ -44,6 +44,12 @@ public final class WorkloadFile {
             throw new ConfigException(
                     file + ": the file is empty; expected a " + WorkloadHeader.FORMAT + " header line");
         }
+        for (WorkloadControl control : content.header.controls()) {
+            if (control.change() != null && !content.validator.hasChange(control.change())) {
+                throw new ConfigException(file + ": controls of the header line must name changes of the workload, got "
+                        + control.change());
+            }
+        }
         return new Workload(content.header, content.changes);
     }
 

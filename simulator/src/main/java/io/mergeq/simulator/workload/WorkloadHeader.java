@@ -25,7 +25,8 @@ public record WorkloadHeader(
         double warmupS,
         boolean reportFailedTargets,
         int maxFailedTargets,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WorkloadControl> controls) {
     public static final String FORMAT = "workload/1";
 
     public WorkloadHeader {
@@ -36,6 +37,32 @@ public record WorkloadHeader(
         FieldChecks.requireRange("max_failed_targets", maxFailedTargets, 1, Integer.MAX_VALUE);
         incidents.forEach(incident -> FieldChecks.requirePresent("incidents element", incident));
         incidents = List.copyOf(incidents);
+        controls.forEach(control -> FieldChecks.requirePresent("controls element", control));
+        controls = List.copyOf(controls);
+    }
+
+    /** Creates a header without controls. */
+    public WorkloadHeader(
+            String format,
+            String name,
+            long seed,
+            int budget,
+            double cancelDelayS,
+            double warmupS,
+            boolean reportFailedTargets,
+            int maxFailedTargets,
+            List<Incident> incidents) {
+        this(
+                format,
+                name,
+                seed,
+                budget,
+                cancelDelayS,
+                warmupS,
+                reportFailedTargets,
+                maxFailedTargets,
+                incidents,
+                List.of());
     }
 
     @JsonCreator
@@ -48,7 +75,8 @@ public record WorkloadHeader(
             @JsonProperty("warmup_s") @Nullable Double warmupS,
             @JsonProperty("report_failed_targets") @Nullable Boolean reportFailedTargets,
             @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets,
-            @JsonProperty("incidents") @Nullable List<Incident> incidents) {
+            @JsonProperty("incidents") @Nullable List<Incident> incidents,
+            @JsonProperty("controls") @Nullable List<WorkloadControl> controls) {
         checkFormat(format);
         return new WorkloadHeader(
                 format,
@@ -59,7 +87,8 @@ public record WorkloadHeader(
                 FieldChecks.requirePresent("warmup_s", warmupS),
                 Objects.requireNonNullElse(reportFailedTargets, true),
                 Objects.requireNonNullElse(maxFailedTargets, 1),
-                Objects.requireNonNullElse(incidents, List.of()));
+                Objects.requireNonNullElse(incidents, List.of()),
+                Objects.requireNonNullElse(controls, List.of()));
     }
 
     public SimulatedFarm createFarm() {
@@ -68,7 +97,30 @@ public record WorkloadHeader(
 
     WorkloadHeader withBudget(int newBudget) {
         return new WorkloadHeader(
-                format, name, seed, newBudget, cancelDelayS, warmupS, reportFailedTargets, maxFailedTargets, incidents);
+                format,
+                name,
+                seed,
+                newBudget,
+                cancelDelayS,
+                warmupS,
+                reportFailedTargets,
+                maxFailedTargets,
+                incidents,
+                controls);
+    }
+
+    public WorkloadHeader withControls(List<WorkloadControl> newControls) {
+        return new WorkloadHeader(
+                format,
+                name,
+                seed,
+                budget,
+                cancelDelayS,
+                warmupS,
+                reportFailedTargets,
+                maxFailedTargets,
+                incidents,
+                newControls);
     }
 
     private static void checkFormat(@Nullable String format) {

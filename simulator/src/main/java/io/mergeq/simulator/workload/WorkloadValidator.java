@@ -40,6 +40,10 @@ final class WorkloadValidator {
         previousSubmitS = change.submitS();
     }
 
+    boolean hasChange(String id) {
+        return earlierChanges.containsKey(id);
+    }
+
     private void checkReference(String field, @Nullable String id, String target) {
         if (id != null && !requireEarlierChange(field, id).targets().contains(target)) {
             throw new IllegalArgumentException(
