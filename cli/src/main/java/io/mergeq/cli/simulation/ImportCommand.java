@@ -1,5 +1,6 @@
 package io.mergeq.cli.simulation;
 
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.simulator.Oracle;
@@ -58,6 +59,9 @@ final class ImportCommand implements Callable<Integer> {
             description = "Choose the targets so that a change has this many dependencies on average (peak: 13).")
     private @Nullable Double meanDependencyCount;
 
+@Option(names = "--max-stack-length", paramLabel = "INTEGER", description = "Stack up to this many consecutive commits of one author. Default: 1, which forms no stacks.")
+private int maxStackLength = 1;
+
     @Option(
             names = "--exclude",
             paramLabel = "REGEX",
@@ -88,6 +92,7 @@ final class ImportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CommandSpec command = Objects.requireNonNull(spec);
         TargetGranularity granularity = getGranularity();
+OptionChecks.checkRange("--max-stack-length", maxStackLength, 1, 1_000);
         Path directory = repository.toRealPath();
         LoadDescription load = new LoadDescription(
                         Objects.requireNonNullElse(name, String.valueOf(directory.getFileName())),
@@ -104,7 +109,7 @@ final class ImportCommand implements Callable<Integer> {
                             ? "no change arrives in the workload; raise --hours or --changes-per-hour"
                             : "no commit of " + revision + " changes a path that is not excluded");
         }
-        Workload workload = WorkloadImporter.importCommits(commits, granularity, load, options.seed);
+        Workload workload = WorkloadImporter.importCommits(commits, granularity, load, options.seed, maxStackLength);
         options.writeWorkload(workload, command.commandLine().getOut());
         printSummary(command.commandLine().getErr(), workload, commits, requiredCount);
         return ExitStatus.SUCCESS;

@@ -19,6 +19,7 @@ import static io.mergeq.simulator.generator.LoadParameter.MIN_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_FLAKE_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.PREREQUISITE_RATE;
 
+import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the defects, the flakiness and the duration of each change. */
 final class GroundTruthGenerator {
+    static final double INTERMITTENT_PROBABILITY = 0.5;
+
     private static final double AUTHOR_RISK_SIGMA = 0.5;
     private static final double SIZE_RISK_SIGMA = 0.8;
 
@@ -68,6 +71,10 @@ final class GroundTruthGenerator {
         } else if (sampler.drawBoolean(load.getValue(EPISODE_DEFECT_RATE))) {
             defects.addAll(drawDefects(getWaveTargets(change), null, null));
         }
+        // Without a draw at rate 0, the other loads keep their workloads.
+if (defects.isEmpty() && load.getValue(INTERMITTENT_RATE) > 0 && sampler.drawBoolean(load.getValue(INTERMITTENT_RATE))) {
+defects.add(new Defect(sampler.drawElement(change.targets()), null, null, 1, INTERMITTENT_PROBABILITY));
+}
         drawOverlappingChange(change, recentChanges, load.getValue(CONFLICT_RATE) * defectFactor)
                 .ifPresent(other -> defects.addAll(drawDefects(getSharedTargets(change, other), other.id(), null)));
         drawOverlappingChange(change, recentChanges, load.getValue(PREREQUISITE_RATE))

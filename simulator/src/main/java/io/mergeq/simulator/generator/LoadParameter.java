@@ -58,7 +58,19 @@ public enum LoadParameter {
     DRIFT_DEFECT_FACTOR(1, ofNumber(0, 100), "Multiplier of the defect and conflict rates at the end"),
     DRIFT_FLAKE_FACTOR(1, ofNumber(0, 100), "Multiplier of the flake probability at the end"),
     DRIFT_DURATION_FACTOR(1, ofNumber(0.01, 100), "Multiplier of build durations at the end"),
-    DRIFT_TARGET_SHIFT(0, ofInteger(0, 10_000_000), "Ranks by which target popularity has rotated at the end");
+    DRIFT_TARGET_SHIFT(0, ofInteger(0, 10_000_000), "Ranks by which target popularity has rotated at the end"),
+
+    INTERMITTENT_RATE(0, FRACTION, "Fraction of changes with a defect that shows in half of their builds"),
+    OUTAGE_START_S(5400, SECONDS, "Start of an outage in which every build fails"),
+    OUTAGE_DURATION_S(0, SECONDS, "Length of that outage"),
+    BREAKAGE_START_S(14_400, SECONDS, "Time at which the second most popular target breaks on the mainline"),
+    BREAKAGE_DURATION_S(0, SECONDS, "Time until that target is repaired"),
+
+    PACKAGE_GRAPH(0, BOOLEAN, "Whether targets are packages that depend on each other, and stacks arrive whole"),
+    LIBRARY_EDIT_RATE(0, FRACTION, "With a package graph, fraction of edits to the most depended-on packages"),
+    ROOT_EDIT_RATE(0, FRACTION, "With a package graph, fraction of edits that affect every package"),
+    EPISODE_HOT_EDIT_RATE(0, FRACTION, "With a package graph, fraction of an episode's edits that go to one package"),
+    BOT_WAVE_COUNT(0, ofInteger(0, 100), "With a package graph, waves of 350 changes by one author in 5 minutes");
 
     private final double defaultValue;
     private final ValueType type;

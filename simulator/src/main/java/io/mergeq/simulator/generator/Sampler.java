@@ -1,5 +1,7 @@
 package io.mergeq.simulator.generator;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -25,6 +27,8 @@ final class Sampler {
     <T> T drawElement(List<T> elements) {
         return elements.get(drawIndex(elements.size()));
     }
+
+<T> List<T> drawPermutation(List<T> elements) { List<T> permutation = new ArrayList<>(elements); Collections.shuffle(permutation, random); return permutation; }
 
     double drawUniform(double minimum, double maximum) {
         return minimum + (maximum - minimum) * random.nextDouble();

@@ -11,6 +11,14 @@ import static io.mergeq.simulator.generator.LoadParameter.MEAN_STACK_LENGTH;
 import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
 
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_START_S;
+import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
+import java.util.stream.Stream;
+import java.util.Set;
+import io.mergeq.api.simulation.Incident;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadHeader;
@@ -57,6 +65,11 @@ public final class WorkloadGenerator {
 
     /** Throws an {@link IllegalArgumentException} if the parameters are inconsistent or exceed a size limit. */
     public static Workload generateWorkload(LoadDescription load, long seed) {
+if (load.getValue(PACKAGE_GRAPH) != 0) {
+rejectParameters(load, MonorepoGenerator.UNUSED_PARAMETERS, "has no effect with package_graph");
+return MonorepoGenerator.generateWorkload(load, seed);
+}
+rejectParameters(load, MonorepoGenerator.OWN_PARAMETERS, "requires package_graph");
         double[] arrivalsS = drawArrivalsS(load, seed);
         WorkloadGenerator generator = new WorkloadGenerator(load, seed);
         long totalTargetCount = 0;
@@ -64,7 +77,7 @@ public final class WorkloadGenerator {
             totalTargetCount += generator.addChange(submitS).targets().size();
             WorkloadLimits.checkTotalTargetCount(totalTargetCount);
         }
-        return new Workload(createHeader(load, seed, load.getValue(HOURS) * 3600), generator.changes);
+        return new Workload(createHeader(load, seed, load.getValue(HOURS) * 3600, generator.graph), generator.changes);
     }
 
     static double[] drawArrivalsS(LoadDescription load, long seed) {
@@ -74,7 +87,7 @@ public final class WorkloadGenerator {
         return arrivalsS;
     }
 
-    static WorkloadHeader createHeader(LoadDescription load, long seed, double lengthS) {
+    static WorkloadHeader createHeader(LoadDescription load, long seed, double lengthS, TargetRanking ranking) {
         double warmupS = Math.min(load.getValue(MAX_WARMUP_S), Math.rint(lengthS / 3));
         return new WorkloadHeader(
                 WorkloadHeader.FORMAT,
@@ -84,9 +97,21 @@ public final class WorkloadGenerator {
                 load.getValue(CANCEL_DELAY_S),
                 warmupS,
                 load.getValue(REPORT_FAILED_TARGETS) != 0,
-                load.getInteger(MAX_FAILED_TARGETS),
-                List.of());
+                load.getInteger(MAX_FAILED_TARGETS), createIncidents(load, ranking));
     }
+
+private static List<Incident> createIncidents(LoadDescription load, TargetRanking ranking) {
+double outageS = load.getValue(OUTAGE_START_S);
+double breakageS = load.getValue(BREAKAGE_START_S);
+return Stream.of(new Incident(outageS, outageS + load.getValue(OUTAGE_DURATION_S), null, 0.05),
+ new Incident(breakageS, breakageS + load.getValue(BREAKAGE_DURATION_S), ranking.getTarget(1, breakageS), 0.5)).filter(incident -> incident.endS() > incident.startS()).toList();
+}
+
+private static void rejectParameters(LoadDescription load, Set<LoadParameter> parameters, String problem) {
+for (LoadParameter parameter : LoadParameter.values()) {
+if (parameters.contains(parameter) && load.getValue(parameter) != parameter.getDefaultValue()) {
+throw new IllegalArgumentException(parameter.getFieldName() + " " + problem);
+} } }
 
     static int toLinesChanged(double sizeDeviation) {
         return (int) Math.max(1, Math.rint(StrictMath.exp(LOG_LINES_MEAN + LOG_LINES_SIGMA * sizeDeviation)));

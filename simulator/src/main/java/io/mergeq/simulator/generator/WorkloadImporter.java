@@ -3,6 +3,8 @@ package io.mergeq.simulator.generator;
 import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 public final class WorkloadImporter {
     private final LoadDescription load;
     private final long seed;
+private final int maxStackLength;
     private final List<ImportedCommit> commits;
     private final double lengthS;
     private final double[] arrivalsS;
@@ -24,7 +27,8 @@ public final class WorkloadImporter {
     private final double[] sizeDeviations;
     private final Map<String, Integer> authorIndexes = new HashMap<>();
 
-    private WorkloadImporter(List<ImportedCommit> commits, LoadDescription load, long seed) {
+    private WorkloadImporter(List<ImportedCommit> commits, LoadDescription load, long seed, int maxStackLength) {
+this.maxStackLength = maxStackLength;
         double[] poissonArrivalsS = WorkloadGenerator.drawArrivalsS(load, seed);
         commits.forEach(this::getAuthorIndex);
         this.load = load.withValue(AUTHOR_COUNT, authorIndexes.size());
@@ -55,7 +59,7 @@ public final class WorkloadImporter {
                     STACK_RATE,
                     MEAN_STACK_LENGTH,
                     DRIFT_TARGET_SHIFT -> false;
-            default -> true;
+            default -> !MonorepoGenerator.OWN_PARAMETERS.contains(parameter);
         };
     }
 
@@ -68,10 +72,11 @@ public final class WorkloadImporter {
      * Returns a workload with one change per commit, as a pure function of the arguments.
      *
      * @param commits oldest first; at least one and at most {@link #getRequiredCommitCount}
+     * @param maxStackLength how many consecutive commits of one author form a stack
      */
     public static Workload importCommits(
-            List<ImportedCommit> commits, TargetGranularity granularity, LoadDescription load, long seed) {
-        WorkloadImporter importer = new WorkloadImporter(commits, load, seed);
+            List<ImportedCommit> commits, TargetGranularity granularity, LoadDescription load, long seed, int maxStackLength) {
+        WorkloadImporter importer = new WorkloadImporter(commits, load, seed, maxStackLength);
         PathTree tree = new PathTree(commits);
         return granularity instanceof TargetGranularity.DirectoryDepth depth
                 ? importer.createWorkload(tree.groupByDepth(depth.maxDepth()))
@@ -102,27 +107,30 @@ public final class WorkloadImporter {
     }
 
     private Workload createWorkload(List<List<String>> targetsByCommit) {
-        GroundTruthGenerator groundTruth = new GroundTruthGenerator(
-                load, seed, new Timeline(load), rankTargets(targetsByCommit), new Sampler(seed, -2));
+TargetRanking ranking = rankTargets(targetsByCommit);
+        GroundTruthGenerator groundTruth = new GroundTruthGenerator(load, seed, new Timeline(load), ranking, new Sampler(seed, -2));
         Sampler sampler = new Sampler(seed, -1);
         List<WorkloadChange> changes = new ArrayList<>();
         RecentChangeWindow window = new RecentChangeWindow(changes);
+int stackLength = 0;
         for (int index = 0; index < commits.size(); index++) {
             ImportedCommit commit = commits.get(index);
             double submitS = arrivalsS[index];
+WorkloadChange parent = index > 0 && stackLength < maxStackLength && commits.get(index - 1).author().equals(commit.author()) ? changes.get(index - 1) : null;
+stackLength = parent == null ? 1 : stackLength + 1;
+SortedSet<String> targets = new TreeSet<>(targetsByCommit.get(index));
+targets.addAll(parent == null ? List.of() : parent.targets());
             ChangeDraft draft =
                     new ChangeDraft(submitS, getAuthorIndex(commit), targetsByCommit.get(index), sizeDeviations[index]);
             changes.add(new WorkloadChange(
                     commit.id(),
                     submitS,
                     commit.author(),
-                    draft.targets(),
-                    linesChanged[index],
-                    null,
+                    List.copyOf(targets), linesChanged[index], parent == null ? null : parent.id(),
                     WorkloadGenerator.drawCancelS(load, sampler, submitS),
                     groundTruth.drawSimulation(draft, window.getRecentChanges(submitS))));
         }
-        return new Workload(WorkloadGenerator.createHeader(load, seed, lengthS), changes);
+        return new Workload(WorkloadGenerator.createHeader(load, seed, lengthS, ranking), changes);
     }
 
     private int getAuthorIndex(ImportedCommit commit) {
