@@ -2,9 +2,11 @@ package io.mergeq.cli;
 
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.config.Values;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,7 +18,8 @@ public final class ClientOptions {
     @Option(
             names = "--config",
             paramLabel = "FILE",
-            description = "Client configuration. Default: MERGEQ_CONFIG, else that of the local cluster.")
+            description =
+                    "Client configuration. Default: MERGEQ_CONFIG, else that of the local cluster or of 'mergeq login'.")
     private @Nullable Path configFile;
 
     public ClientConfig loadConfig() {
@@ -32,18 +35,24 @@ public final class ClientOptions {
         return Path.of(System.getProperty("mergeq.checkout", System.getProperty("user.home")), ".mergeq");
     }
 
-    /** Returns the file that {@code MERGEQ_CONFIG} names, or else that of the local cluster. */
+    /** Returns the file that {@code MERGEQ_CONFIG} names, or else that of the local cluster or of a sign-in. */
     public static Path getDefaultConfigFile() {
         String environmentValue = System.getenv("MERGEQ_CONFIG");
         if (environmentValue != null && !environmentValue.isEmpty()) {
             return Path.of(environmentValue);
         }
         Path localFile = getDefaultClusterDirectory().resolve(CONFIG_FILE_NAME);
-        if (!Files.exists(localFile)) {
-            throw new CommandException(
-                    ExitStatus.UNAVAILABLE,
-                    "no local cluster: run 'mergeq cluster up', or name a client configuration with --config or MERGEQ_CONFIG");
-        }
-        return localFile;
+        return Stream.of(localFile, getLoginConfigFile())
+                .filter(Files::exists)
+                .findFirst()
+                .orElseThrow(
+                        () -> new CommandException(
+                                ExitStatus.UNAVAILABLE,
+                                "no local cluster: run 'mergeq cluster up' or 'mergeq login', or name a client configuration with --config or MERGEQ_CONFIG"));
+    }
+
+    /** Returns the file that {@code mergeq login} writes. */
+    public static Path getLoginConfigFile() {
+        return Values.parsePath("~/.config/mergeq/" + CONFIG_FILE_NAME, Path.of(""));
     }
 }

@@ -21,6 +21,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("restore", "cluster.RestoreCommand");
 
         // Clients
+        CLASS_NAMES.put("login", "client.LoginCommand");
         CLASS_NAMES.put("submit", "client.SubmitCommand");
         CLASS_NAMES.put("status", "client.StatusCommand");
         CLASS_NAMES.put("explain", "client.ExplainCommand");

@@ -29,7 +29,7 @@ public record ClientConfig(List<URI> urls, Token token, Optional<ClientTls> tls)
                         section.findSection("tls", ClientTls::read)));
     }
 
-    private static URI parseUrl(String text) {
+    public static URI parseUrl(String text) {
         URI url = URI.create(text.endsWith("/") ? text.substring(0, text.length() - 1) : text);
         String host = url.getHost();
         if (host != null

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,7 +24,8 @@ public record CodeHostConfig(
         URI publicUrl,
         Token webhookSecret,
         Duration pollInterval,
-        CodeHostCredentials credentials) {
+        CodeHostCredentials credentials,
+        Optional<SignInConfig> signIn) {
     public static final String DEFAULT_LABEL = "mergeq";
 
     private static final Pattern REPOSITORY = Pattern.compile("\\w[\\w.-]*/[\\w.-]+");
@@ -58,7 +60,8 @@ public record CodeHostConfig(
     }
 
     public CodeHostConfig withCredentials(CodeHostCredentials newCredentials) {
-        return new CodeHostConfig(type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials);
+        return new CodeHostConfig(
+                type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials, signIn);
     }
 
     /** Returns the root of the REST API, without a trailing slash. */
@@ -110,7 +113,8 @@ public record CodeHostConfig(
                 section.requireValue("public_url", CodeHostConfig::parseBaseUrl),
                 section.requireValue("webhook_secret", Token::parse),
                 section.findValue("poll_interval", Values::parseDuration).orElse(type.getDefaultPollInterval()),
-                CodeHostCredentials.read(section, type));
+                CodeHostCredentials.read(section, type),
+                section.findSection("sign_in", SignInConfig::read));
     }
 
     YamlDocument toYaml() {
@@ -121,7 +125,8 @@ public record CodeHostConfig(
                 .putField("label", label)
                 .putField("public_url", publicUrl)
                 .putField("webhook_secret", webhookSecret.value())
-                .putField("poll_interval", pollInterval);
+                .putField("poll_interval", pollInterval)
+                .putFieldIfPresent("sign_in", signIn.map(SignInConfig::toYaml));
         return credentials instanceof CodeHostCredentials.App app
                 ? document.putField("app_id", app.id()).putField("app_private_key", app.privateKeyFile())
                 : document.putField(

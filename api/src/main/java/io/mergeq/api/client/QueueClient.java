@@ -18,6 +18,7 @@ import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.SignInCode;
+import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.TextChecks;
@@ -156,6 +157,10 @@ public final class QueueClient {
 
     public SessionToken redeemSignInCode(SignInCode code) {
         return transport.sendRequest(ApiRequest.createPost("/auth/redeem", code), SessionToken.class);
+    }
+
+    public SignInMethods getSignInMethods() {
+        return transport.sendRequest(ApiRequest.createGet("/auth/methods"), SignInMethods.class);
     }
 
     public ClusterStatus getClusterStatus() {

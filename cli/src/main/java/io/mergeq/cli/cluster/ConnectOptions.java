@@ -9,7 +9,9 @@ import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SignInConfig;
 import io.mergeq.config.Token;
+import io.mergeq.config.Values;
 import io.mergeq.git.PushAccessCheck;
 import java.io.IOException;
 import java.net.URI;
@@ -80,6 +82,22 @@ final class ConnectOptions {
     @Option(names = "--signing-key", paramLabel = "FILE", description = "An SSH private key that signs landed commits.")
     private Optional<Path> signingKey = Optional.empty();
 
+    @Option(
+            names = "--oauth-client-id",
+            paramLabel = "ID",
+            description = "The OAuth application through which engineers sign in. Its redirect URI is PUBLIC_URL"
+                    + SignInConfig.CALLBACK_PATH + ".")
+    private Optional<String> oauthClientId = Optional.empty();
+
+    @Option(names = "--oauth-secret-file", paramLabel = "FILE", description = "That application's client secret.")
+    private Optional<Path> oauthSecretFile = Optional.empty();
+
+    @Option(
+            names = "--administrator-team",
+            paramLabel = "ORGANIZATION/TEAM",
+            description = "The team whose members sign in as administrators.")
+    private Optional<String> administratorTeam = Optional.empty();
+
     /** Returns the repository of {@code coordinator} with these options applied. */
     RepositoryConfig applyOptions(CoordinatorConfig coordinator) {
         RepositoryConfig repository = coordinator
@@ -133,7 +151,22 @@ final class ConnectOptions {
                         .orElse(hostType.getDefaultPollInterval()),
                 findCredentials(hostType)
                         .or(() -> stored.map(CodeHostConfig::credentials))
-                        .orElseThrow(() -> createCredentialsError(hostType)));
+                        .orElseThrow(() -> createCredentialsError(hostType)),
+                createSignIn(stored.flatMap(CodeHostConfig::signIn)));
+    }
+
+    private Optional<SignInConfig> createSignIn(Optional<SignInConfig> stored) {
+        Optional<String> clientId = parseFlag("--oauth-client-id", oauthClientId, Values::parseName)
+                .or(() -> stored.map(SignInConfig::clientId));
+        Optional<Token> secret = oauthSecretFile
+                .map(file -> readToken("--oauth-secret-file", file).token())
+                .or(() -> stored.map(SignInConfig::clientSecret));
+        Optional<String> team = parseFlag("--administrator-team", administratorTeam, SignInConfig::parseTeam)
+                .or(() -> stored.flatMap(SignInConfig::administratorTeam));
+        if (clientId.isPresent() != secret.isPresent() || (team.isPresent() && clientId.isEmpty())) {
+            throw createUsageError("sign-in needs both --oauth-client-id and --oauth-secret-file");
+        }
+        return clientId.map(id -> new SignInConfig(id, secret.orElseThrow(), team));
     }
 
     private Optional<CodeHostCredentials> findCredentials(CodeHostConfig.Type hostType) {

@@ -1,8 +1,8 @@
 package io.mergeq.cli.simulation;
 
-import io.mergeq.cli.OptionChecks;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.OptionChecks;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.generator.ImportedCommit;
 import io.mergeq.simulator.generator.LoadDescription;
@@ -59,8 +59,11 @@ final class ImportCommand implements Callable<Integer> {
             description = "Choose the targets so that a change has this many dependencies on average (peak: 13).")
     private @Nullable Double meanDependencyCount;
 
-@Option(names = "--max-stack-length", paramLabel = "INTEGER", description = "Stack up to this many consecutive commits of one author. Default: 1, which forms no stacks.")
-private int maxStackLength = 1;
+    @Option(
+            names = "--max-stack-length",
+            paramLabel = "INTEGER",
+            description = "Stack up to this many consecutive commits of one author. Default: 1, which forms no stacks.")
+    private int maxStackLength = 1;
 
     @Option(
             names = "--exclude",
@@ -92,7 +95,7 @@ private int maxStackLength = 1;
     public Integer call() throws IOException {
         CommandSpec command = Objects.requireNonNull(spec);
         TargetGranularity granularity = getGranularity();
-OptionChecks.checkRange("--max-stack-length", maxStackLength, 1, 1_000);
+        OptionChecks.checkRange("--max-stack-length", maxStackLength, 1, 1_000);
         Path directory = repository.toRealPath();
         LoadDescription load = new LoadDescription(
                         Objects.requireNonNullElse(name, String.valueOf(directory.getFileName())),

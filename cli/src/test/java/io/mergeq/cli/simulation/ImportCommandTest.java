@@ -43,15 +43,21 @@ class ImportCommandTest {
                 .containsExactly(List.of("//", "//app"), List.of("//lib"));
     }
 
-@Test void stacksConsecutiveCommitsOfOneAuthor() throws IOException {
-addCommit("main", "Li", 1, 1, "a/x"); addCommit("main", "Li", 2, 1, "b/x"); addCommit("main", "Li", 3, 1, "c/x"); addCommit("main", "Wu", 4, 1, "d/x");
-createRepository();
+    @Test
+    void stacksConsecutiveCommitsOfOneAuthor() throws IOException {
+        addCommit("main", "Li", 1, 1, "a/x");
+        addCommit("main", "Li", 2, 1, "b/x");
+        addCommit("main", "Li", 3, 1, "c/x");
+        addCommit("main", "Wu", 4, 1, "d/x");
+        createRepository();
 
-List<WorkloadChange> changes = importWorkload("--max-stack-length", 2).changes();
+        List<WorkloadChange> changes = importWorkload("--max-stack-length", 2).changes();
 
-assertThat(changes).map(WorkloadChange::parent).containsExactly(null, changes.get(0).id(), null, null);
-assertThat(changes.get(1).targets()).containsExactly("//a", "//b");
-}
+        assertThat(changes)
+                .map(WorkloadChange::parent)
+                .containsExactly(null, changes.get(0).id(), null, null);
+        assertThat(changes.get(1).targets()).containsExactly("//a", "//b");
+    }
 
     @Test
     void drawsOnlyTheSizesThatMissingBlobsHide() throws IOException {

@@ -17,6 +17,7 @@ import io.mergeq.core.queue.Verdict;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,8 @@ class ReconcilerTest {
             URI.create("https://queue.invalid"),
             Token.generate(),
             Duration.ofHours(1),
-            new CodeHostCredentials.AccessToken(Token.generate()));
+            new CodeHostCredentials.AccessToken(Token.generate()),
+            Optional.empty());
 
     private final InMemoryCodeHost host = new InMemoryCodeHost();
     private final InMemoryQueue queue = new InMemoryQueue();

@@ -109,7 +109,12 @@ public final class HttpServer implements AutoCloseable {
                         config.limits().maxRequestBytes(), config.limits().maxTargetsPerChange()),
                 longPollExecutor);
         PeerDirectory peers = new PeerDirectory(config, members);
-        new SessionRoutes(peers, authenticator, new SignInLinks(config.nodeId(), clock), List.of())
+        SignInLinks links = new SignInLinks(config.nodeId(), clock);
+        new SessionRoutes(
+                        peers,
+                        authenticator,
+                        links,
+                        CodeHostSignInRoutes.registerRoutes(routes, config, authenticator, links))
                 .registerRoutes(router);
         Optional<BranchService> branches = repository.map(RepositoryServices::branches);
         repository

@@ -12,6 +12,7 @@ import static io.mergeq.simulator.generator.LoadParameter.EPISODE_FLAKE_PROBABIL
 import static io.mergeq.simulator.generator.LoadParameter.FLAKE_PROBABILITY;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKY_TARGET_PROBABILITY;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKY_TARGET_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_DETECT_FRACTION;
@@ -19,7 +20,6 @@ import static io.mergeq.simulator.generator.LoadParameter.MIN_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_FLAKE_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.PREREQUISITE_RATE;
 
-import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
@@ -72,9 +72,11 @@ final class GroundTruthGenerator {
             defects.addAll(drawDefects(getWaveTargets(change), null, null));
         }
         // Without a draw at rate 0, the other loads keep their workloads.
-if (defects.isEmpty() && load.getValue(INTERMITTENT_RATE) > 0 && sampler.drawBoolean(load.getValue(INTERMITTENT_RATE))) {
-defects.add(new Defect(sampler.drawElement(change.targets()), null, null, 1, INTERMITTENT_PROBABILITY));
-}
+        if (defects.isEmpty()
+                && load.getValue(INTERMITTENT_RATE) > 0
+                && sampler.drawBoolean(load.getValue(INTERMITTENT_RATE))) {
+            defects.add(new Defect(sampler.drawElement(change.targets()), null, null, 1, INTERMITTENT_PROBABILITY));
+        }
         drawOverlappingChange(change, recentChanges, load.getValue(CONFLICT_RATE) * defectFactor)
                 .ifPresent(other -> defects.addAll(drawDefects(getSharedTargets(change, other), other.id(), null)));
         drawOverlappingChange(change, recentChanges, load.getValue(PREREQUISITE_RATE))

@@ -1,17 +1,15 @@
 package io.mergeq.simulator.generator;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
-import io.mergeq.api.simulation.FieldChecks;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.Arrays;
-
+import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.ZIPF_EXPONENT;
 import static io.mergeq.simulator.generator.LoadParameter.ZIPF_OFFSET;
 
-import static io.mergeq.simulator.generator.LoadParameter.ZIPF_EXPONENT;
-
-import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
+import io.mergeq.api.simulation.FieldChecks;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Packages that depend on packages of lower index, and how often each is edited. Both are the same for every seed. */
 final class PackageGraph implements TargetRanking {
@@ -29,17 +27,20 @@ final class PackageGraph implements TargetRanking {
 
     PackageGraph(LoadDescription load) {
         int packageCount = load.getInteger(TARGET_COUNT);
-        FieldChecks.requireRange("target_count (with package_graph)", packageCount, 2 * LIBRARY_COUNT, MAX_PACKAGE_COUNT);
+        FieldChecks.requireRange(
+                "target_count (with package_graph)", packageCount, 2 * LIBRARY_COUNT, MAX_PACKAGE_COUNT);
         Sampler sampler = new Sampler(STRUCTURE_SEED, 0);
         affectedByPackage = Stream.generate(BitSet::new).limit(packageCount).toArray(BitSet[]::new);
         for (int index = packageCount - 1; index >= 0; index--) {
             affectedByPackage[index].set(index);
             int dependencyCount = index < INDEPENDENT_PACKAGE_COUNT ? 0 : sampler.drawElement(DIRECT_DEPENDENCY_COUNTS);
             for (int draw = 0; draw < dependencyCount; draw++) {
-                affectedByPackage[(int) (index * StrictMath.pow(sampler.drawUniform(0, 1), 3))].or(affectedByPackage[index]);
+                affectedByPackage[(int) (index * StrictMath.pow(sampler.drawUniform(0, 1), 3))].or(
+                        affectedByPackage[index]);
             }
         }
-        packagesByRank = sampler.drawPermutation(IntStream.range(LIBRARY_COUNT, packageCount).boxed().toList());
+        packagesByRank = sampler.drawPermutation(
+                IntStream.range(LIBRARY_COUNT, packageCount).boxed().toList());
         cumulativeWeights = new double[packagesByRank.size()];
         double totalWeight = 0;
         for (int rank = 0; rank < cumulativeWeights.length; rank++) {
@@ -58,7 +59,8 @@ final class PackageGraph implements TargetRanking {
     }
 
     int drawPackage(Sampler sampler) {
-        int index = Arrays.binarySearch(cumulativeWeights, sampler.drawUniform(0, cumulativeWeights[cumulativeWeights.length - 1]));
+        int index = Arrays.binarySearch(
+                cumulativeWeights, sampler.drawUniform(0, cumulativeWeights[cumulativeWeights.length - 1]));
         return getPackage(index < 0 ? -index - 1 : index);
     }
 

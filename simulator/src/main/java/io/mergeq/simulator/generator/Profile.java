@@ -1,7 +1,10 @@
 package io.mergeq.simulator.generator;
 
 import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.BUDGET;
+import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
 import static io.mergeq.simulator.generator.LoadParameter.CHANGES_PER_HOUR;
 import static io.mergeq.simulator.generator.LoadParameter.CONFLICT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
@@ -13,35 +16,32 @@ import static io.mergeq.simulator.generator.LoadParameter.DURATION_VARIATION;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_DEFECT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_FLAKE_PROBABILITY;
+import static io.mergeq.simulator.generator.LoadParameter.EPISODE_HOT_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_INTERVAL_S;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_RATE_FACTOR;
+import static io.mergeq.simulator.generator.LoadParameter.EPISODE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKE_PROBABILITY;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKY_TARGET_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
+import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.MEAN_STACK_LENGTH;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_DETECT_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_FLAKE_FRACTION;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
 import static io.mergeq.simulator.generator.LoadParameter.PREREQUISITE_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.REVERSE_DEPENDENCY_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.ROOT_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.WIDE_CHANGE_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.ZIPF_OFFSET;
 
-import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
-import static io.mergeq.simulator.generator.LoadParameter.EPISODE_START_S;
-import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
-import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
-import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
-import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
-import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
-import static io.mergeq.simulator.generator.LoadParameter.ROOT_EDIT_RATE;
-import static io.mergeq.simulator.generator.LoadParameter.EPISODE_HOT_EDIT_RATE;
-import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -102,14 +102,74 @@ public enum Profile {
     FLAKY_PERIODS(Map.of(FLAKE_PROBABILITY, 0.005, EPISODE_FLAKE_PROBABILITY, 0.15)),
     VARIABLE_DURATIONS(Map.of(DURATION_VARIATION, 0.4, MIN_FLAKE_FRACTION, 0.1)),
     MULTI_TARGET_FAILURES(Map.of(MAX_FAILED_TARGETS, 5.0)),
-    LAYERED(Map.of(PACKAGE_GRAPH, 1.0, HOURS, 5.0, CANCEL_DELAY_S, 45.0, TARGET_COUNT, 3000.0, ZIPF_OFFSET, 2.5, LIBRARY_EDIT_RATE, 0.04, STACK_RATE, 0.05, DEFECT_RATE, 0.045, CONFLICT_RATE, 0.014, FLAKE_PROBABILITY, 0.006)),
+    LAYERED(Map.of(
+            PACKAGE_GRAPH,
+            1.0,
+            HOURS,
+            5.0,
+            CANCEL_DELAY_S,
+            45.0,
+            TARGET_COUNT,
+            3000.0,
+            ZIPF_OFFSET,
+            2.5,
+            LIBRARY_EDIT_RATE,
+            0.04,
+            STACK_RATE,
+            0.05,
+            DEFECT_RATE,
+            0.045,
+            CONFLICT_RATE,
+            0.014,
+            FLAKE_PROBABILITY,
+            0.006)),
     WIDE_OPAQUE(LAYERED, Map.of(LIBRARY_EDIT_RATE, 0.08, ZIPF_OFFSET, 6.0, REPORT_FAILED_TARGETS, 0.0)),
     ROOT_EDITS(LAYERED, Map.of(TARGET_COUNT, 1500.0, LIBRARY_EDIT_RATE, 0.005, ROOT_EDIT_RATE, 0.03)),
     STACKS(LAYERED, Map.of(LIBRARY_EDIT_RATE, 0.005, ZIPF_OFFSET, 4.0, STACK_RATE, 0.55)),
-    HOT_BURST(LAYERED, Map.of(HOURS, 3.0, LIBRARY_EDIT_RATE, 0.005, ZIPF_OFFSET, 6.0, STACK_RATE, 0.5, EPISODE_HOT_EDIT_RATE, 0.4, EPISODE_START_S, 3600.0, EPISODE_DURATION_S, 2400.0, EPISODE_INTERVAL_S, 86_400.0)),
-    HOT_OVERLOAD(HOT_BURST, Map.of(HOURS, 2.0, LIBRARY_EDIT_RATE, 0.04, ZIPF_OFFSET, 2.5, CONFLICT_RATE, 0.03, EPISODE_HOT_EDIT_RATE, 0.8)),
+    HOT_BURST(
+            LAYERED,
+            Map.of(
+                    HOURS,
+                    3.0,
+                    LIBRARY_EDIT_RATE,
+                    0.005,
+                    ZIPF_OFFSET,
+                    6.0,
+                    STACK_RATE,
+                    0.5,
+                    EPISODE_HOT_EDIT_RATE,
+                    0.4,
+                    EPISODE_START_S,
+                    3600.0,
+                    EPISODE_DURATION_S,
+                    2400.0,
+                    EPISODE_INTERVAL_S,
+                    86_400.0)),
+    HOT_OVERLOAD(
+            HOT_BURST,
+            Map.of(
+                    HOURS,
+                    2.0,
+                    LIBRARY_EDIT_RATE,
+                    0.04,
+                    ZIPF_OFFSET,
+                    2.5,
+                    CONFLICT_RATE,
+                    0.03,
+                    EPISODE_HOT_EDIT_RATE,
+                    0.8)),
     BOT_WAVES(LAYERED, Map.of(CHANGES_PER_HOUR, 1000.0, LIBRARY_EDIT_RATE, 0.005, BOT_WAVE_COUNT, 3.0)),
-    FLAKY_HOUR(LAYERED, Map.of(EPISODE_FLAKE_PROBABILITY, 0.25, EPISODE_START_S, 7200.0, EPISODE_DURATION_S, 3600.0, EPISODE_INTERVAL_S, 86_400.0)),
+    FLAKY_HOUR(
+            LAYERED,
+            Map.of(
+                    EPISODE_FLAKE_PROBABILITY,
+                    0.25,
+                    EPISODE_START_S,
+                    7200.0,
+                    EPISODE_DURATION_S,
+                    3600.0,
+                    EPISODE_INTERVAL_S,
+                    86_400.0)),
     INCIDENTS(LAYERED, Map.of(HOURS, 6.0, OUTAGE_DURATION_S, 600.0, BREAKAGE_DURATION_S, 1800.0)),
     INTERMITTENT(LAYERED, Map.of(LIBRARY_EDIT_RATE, 0.005, INTERMITTENT_RATE, 0.01));
 
@@ -119,7 +179,9 @@ public enum Profile {
         this.description = new LoadDescription(name().toLowerCase(Locale.ROOT).replace('_', '-'), values);
     }
 
-Profile(Profile base, Map<LoadParameter, Double> overrides) { this(base.description.withValues(overrides).values()); }
+    Profile(Profile base, Map<LoadParameter, Double> overrides) {
+        this(base.description.withValues(overrides).values());
+    }
 
     public static Optional<Profile> findByName(String name) {
         return Arrays.stream(values())

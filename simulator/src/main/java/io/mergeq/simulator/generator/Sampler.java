@@ -28,7 +28,11 @@ final class Sampler {
         return elements.get(drawIndex(elements.size()));
     }
 
-<T> List<T> drawPermutation(List<T> elements) { List<T> permutation = new ArrayList<>(elements); Collections.shuffle(permutation, random); return permutation; }
+    <T> List<T> drawPermutation(List<T> elements) {
+        List<T> permutation = new ArrayList<>(elements);
+        Collections.shuffle(permutation, random);
+        return permutation;
+    }
 
     double drawUniform(double minimum, double maximum) {
         return minimum + (maximum - minimum) * random.nextDouble();

@@ -1,31 +1,22 @@
 package io.mergeq.simulator.generator;
 
-import java.util.stream.IntStream;
+import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.CHANGES_PER_HOUR;
+import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.EPISODE_HOT_EDIT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.HOURS;
+import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.ROOT_EDIT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
+
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.ArrayList;
-
-import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
-
-import static io.mergeq.simulator.generator.LoadParameter.EPISODE_HOT_EDIT_RATE;
-
-import static io.mergeq.simulator.generator.LoadParameter.ROOT_EDIT_RATE;
-
-import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
-
-import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
-
-import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
-
-import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
-
-import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
-
-import static io.mergeq.simulator.generator.LoadParameter.HOURS;
-
-import static io.mergeq.simulator.generator.LoadParameter.CHANGES_PER_HOUR;
+import java.util.stream.IntStream;
 
 /** Draws when stacks arrive in a {@link PackageGraph}, and which packages each of their changes affects. */
 record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline, Sampler sampler) {
@@ -42,7 +33,9 @@ record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline
     record Arrival(double submitS, String author, List<BitSet> ownPackages, double defectRate) {}
 
     List<Arrival> drawArrivals(long seed) {
-        double meanLength = IntStream.range(0, MAX_STACK_LENGTH).mapToDouble(depth -> StrictMath.pow(load.getValue(STACK_RATE), depth)).sum();
+        double meanLength = IntStream.range(0, MAX_STACK_LENGTH)
+                .mapToDouble(depth -> StrictMath.pow(load.getValue(STACK_RATE), depth))
+                .sum();
         LoadDescription stackLoad = load.withValue(CHANGES_PER_HOUR, load.getValue(CHANGES_PER_HOUR) / meanLength);
         List<Arrival> arrivals = new ArrayList<>();
         for (double submitS : WorkloadGenerator.drawArrivalsS(stackLoad, seed)) {

@@ -1,6 +1,8 @@
 package io.mergeq.simulator.generator;
 
 import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.BUDGET;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_RATE;
@@ -8,16 +10,12 @@ import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_WARMUP_S;
 import static io.mergeq.simulator.generator.LoadParameter.MEAN_STACK_LENGTH;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
+import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
 import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
 
-import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
-import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
-import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_START_S;
-import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
-import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
-import java.util.stream.Stream;
-import java.util.Set;
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
@@ -25,7 +23,9 @@ import io.mergeq.simulator.workload.WorkloadHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Generates a workload as a pure function of a description and a seed. */
@@ -65,11 +65,11 @@ public final class WorkloadGenerator {
 
     /** Throws an {@link IllegalArgumentException} if the parameters are inconsistent or exceed a size limit. */
     public static Workload generateWorkload(LoadDescription load, long seed) {
-if (load.getValue(PACKAGE_GRAPH) != 0) {
-rejectParameters(load, MonorepoGenerator.UNUSED_PARAMETERS, "has no effect with package_graph");
-return MonorepoGenerator.generateWorkload(load, seed);
-}
-rejectParameters(load, MonorepoGenerator.OWN_PARAMETERS, "requires package_graph");
+        if (load.getValue(PACKAGE_GRAPH) != 0) {
+            rejectParameters(load, MonorepoGenerator.UNUSED_PARAMETERS, "has no effect with package_graph");
+            return MonorepoGenerator.generateWorkload(load, seed);
+        }
+        rejectParameters(load, MonorepoGenerator.OWN_PARAMETERS, "requires package_graph");
         double[] arrivalsS = drawArrivalsS(load, seed);
         WorkloadGenerator generator = new WorkloadGenerator(load, seed);
         long totalTargetCount = 0;
@@ -97,21 +97,31 @@ rejectParameters(load, MonorepoGenerator.OWN_PARAMETERS, "requires package_graph
                 load.getValue(CANCEL_DELAY_S),
                 warmupS,
                 load.getValue(REPORT_FAILED_TARGETS) != 0,
-                load.getInteger(MAX_FAILED_TARGETS), createIncidents(load, ranking));
+                load.getInteger(MAX_FAILED_TARGETS),
+                createIncidents(load, ranking));
     }
 
-private static List<Incident> createIncidents(LoadDescription load, TargetRanking ranking) {
-double outageS = load.getValue(OUTAGE_START_S);
-double breakageS = load.getValue(BREAKAGE_START_S);
-return Stream.of(new Incident(outageS, outageS + load.getValue(OUTAGE_DURATION_S), null, 0.05),
- new Incident(breakageS, breakageS + load.getValue(BREAKAGE_DURATION_S), ranking.getTarget(1, breakageS), 0.5)).filter(incident -> incident.endS() > incident.startS()).toList();
-}
+    private static List<Incident> createIncidents(LoadDescription load, TargetRanking ranking) {
+        double outageS = load.getValue(OUTAGE_START_S);
+        double breakageS = load.getValue(BREAKAGE_START_S);
+        return Stream.of(
+                        new Incident(outageS, outageS + load.getValue(OUTAGE_DURATION_S), null, 0.05),
+                        new Incident(
+                                breakageS,
+                                breakageS + load.getValue(BREAKAGE_DURATION_S),
+                                ranking.getTarget(1, breakageS),
+                                0.5))
+                .filter(incident -> incident.endS() > incident.startS())
+                .toList();
+    }
 
-private static void rejectParameters(LoadDescription load, Set<LoadParameter> parameters, String problem) {
-for (LoadParameter parameter : LoadParameter.values()) {
-if (parameters.contains(parameter) && load.getValue(parameter) != parameter.getDefaultValue()) {
-throw new IllegalArgumentException(parameter.getFieldName() + " " + problem);
-} } }
+    private static void rejectParameters(LoadDescription load, Set<LoadParameter> parameters, String problem) {
+        for (LoadParameter parameter : LoadParameter.values()) {
+            if (parameters.contains(parameter) && load.getValue(parameter) != parameter.getDefaultValue()) {
+                throw new IllegalArgumentException(parameter.getFieldName() + " " + problem);
+            }
+        }
+    }
 
     static int toLinesChanged(double sizeDeviation) {
         return (int) Math.max(1, Math.rint(StrictMath.exp(LOG_LINES_MEAN + LOG_LINES_SIGMA * sizeDeviation)));

@@ -3,8 +3,6 @@ package io.mergeq.simulator.generator;
 import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
@@ -13,13 +11,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Builds a workload whose order, authors, sizes and targets come from commits, and whose ground truth is drawn. */
 public final class WorkloadImporter {
     private final LoadDescription load;
     private final long seed;
-private final int maxStackLength;
+    private final int maxStackLength;
     private final List<ImportedCommit> commits;
     private final double lengthS;
     private final double[] arrivalsS;
@@ -28,7 +28,7 @@ private final int maxStackLength;
     private final Map<String, Integer> authorIndexes = new HashMap<>();
 
     private WorkloadImporter(List<ImportedCommit> commits, LoadDescription load, long seed, int maxStackLength) {
-this.maxStackLength = maxStackLength;
+        this.maxStackLength = maxStackLength;
         double[] poissonArrivalsS = WorkloadGenerator.drawArrivalsS(load, seed);
         commits.forEach(this::getAuthorIndex);
         this.load = load.withValue(AUTHOR_COUNT, authorIndexes.size());
@@ -75,7 +75,11 @@ this.maxStackLength = maxStackLength;
      * @param maxStackLength how many consecutive commits of one author form a stack
      */
     public static Workload importCommits(
-            List<ImportedCommit> commits, TargetGranularity granularity, LoadDescription load, long seed, int maxStackLength) {
+            List<ImportedCommit> commits,
+            TargetGranularity granularity,
+            LoadDescription load,
+            long seed,
+            int maxStackLength) {
         WorkloadImporter importer = new WorkloadImporter(commits, load, seed, maxStackLength);
         PathTree tree = new PathTree(commits);
         return granularity instanceof TargetGranularity.DirectoryDepth depth
@@ -107,26 +111,33 @@ this.maxStackLength = maxStackLength;
     }
 
     private Workload createWorkload(List<List<String>> targetsByCommit) {
-TargetRanking ranking = rankTargets(targetsByCommit);
-        GroundTruthGenerator groundTruth = new GroundTruthGenerator(load, seed, new Timeline(load), ranking, new Sampler(seed, -2));
+        TargetRanking ranking = rankTargets(targetsByCommit);
+        GroundTruthGenerator groundTruth =
+                new GroundTruthGenerator(load, seed, new Timeline(load), ranking, new Sampler(seed, -2));
         Sampler sampler = new Sampler(seed, -1);
         List<WorkloadChange> changes = new ArrayList<>();
         RecentChangeWindow window = new RecentChangeWindow(changes);
-int stackLength = 0;
+        int stackLength = 0;
         for (int index = 0; index < commits.size(); index++) {
             ImportedCommit commit = commits.get(index);
             double submitS = arrivalsS[index];
-WorkloadChange parent = index > 0 && stackLength < maxStackLength && commits.get(index - 1).author().equals(commit.author()) ? changes.get(index - 1) : null;
-stackLength = parent == null ? 1 : stackLength + 1;
-SortedSet<String> targets = new TreeSet<>(targetsByCommit.get(index));
-targets.addAll(parent == null ? List.of() : parent.targets());
+            WorkloadChange parent = index > 0
+                            && stackLength < maxStackLength
+                            && commits.get(index - 1).author().equals(commit.author())
+                    ? changes.get(index - 1)
+                    : null;
+            stackLength = parent == null ? 1 : stackLength + 1;
+            SortedSet<String> targets = new TreeSet<>(targetsByCommit.get(index));
+            targets.addAll(parent == null ? List.of() : parent.targets());
             ChangeDraft draft =
                     new ChangeDraft(submitS, getAuthorIndex(commit), targetsByCommit.get(index), sizeDeviations[index]);
             changes.add(new WorkloadChange(
                     commit.id(),
                     submitS,
                     commit.author(),
-                    List.copyOf(targets), linesChanged[index], parent == null ? null : parent.id(),
+                    List.copyOf(targets),
+                    linesChanged[index],
+                    parent == null ? null : parent.id(),
                     WorkloadGenerator.drawCancelS(load, sampler, submitS),
                     groundTruth.drawSimulation(draft, window.getRecentChanges(submitS))));
         }

@@ -1,9 +1,9 @@
 package io.mergeq.simulator.generator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadFile;
@@ -121,19 +121,38 @@ class WorkloadGeneratorTest {
         assertThat(Collections.max(stackDepths.values())).isGreaterThan(25);
     }
 
-@Test void monorepoProfilesHaveTheirDefiningProperty() {
-assertThat(generateChanges(Profile.STACKS).size()).isCloseTo(6000, withinPercentage(6));
-assertThat(computeMean(generateChanges(Profile.STACKS), change -> change.parent() == null ? 0 : 1)).isBetween(0.5, 0.6);
-assertThat(computeMean(generateChanges(Profile.ROOT_EDITS), change -> change.targets().size() == 1500 ? 1 : 0)).isBetween(0.02, 0.04);
-assertThat(generateChanges(Profile.BOT_WAVES)).filteredOn(change -> change.author().equals("bot")).hasSize(1050);
-assertThat(generateChanges(Profile.FLAKY_HOUR)).filteredOn(change -> change.simulation().flakeTarget() != null).isNotEmpty().allMatch(change -> change.submitS() >= 7200 && change.submitS() < 10_800);
-assertThat(generateChanges(Profile.INTERMITTENT)).flatMap(change -> change.simulation().defects()).anyMatch(defect -> defect.probability() != null);
-assertThat(WorkloadGenerator.generateWorkload(Profile.INCIDENTS.getDescription(), 1).header().incidents()).map(incident -> incident.endS() - incident.startS()).containsExactly(600.0, 1800.0);
-}
+    @Test
+    void monorepoProfilesHaveTheirDefiningProperty() {
+        assertThat(generateChanges(Profile.STACKS).size()).isCloseTo(6000, withinPercentage(6));
+        assertThat(computeMean(generateChanges(Profile.STACKS), change -> change.parent() == null ? 0 : 1))
+                .isBetween(0.5, 0.6);
+        assertThat(computeMean(
+                        generateChanges(Profile.ROOT_EDITS),
+                        change -> change.targets().size() == 1500 ? 1 : 0))
+                .isBetween(0.02, 0.04);
+        assertThat(generateChanges(Profile.BOT_WAVES))
+                .filteredOn(change -> change.author().equals("bot"))
+                .hasSize(1050);
+        assertThat(generateChanges(Profile.FLAKY_HOUR))
+                .filteredOn(change -> change.simulation().flakeTarget() != null)
+                .isNotEmpty()
+                .allMatch(change -> change.submitS() >= 7200 && change.submitS() < 10_800);
+        assertThat(generateChanges(Profile.INTERMITTENT))
+                .flatMap(change -> change.simulation().defects())
+                .anyMatch(defect -> defect.probability() != null);
+        assertThat(WorkloadGenerator.generateWorkload(Profile.INCIDENTS.getDescription(), 1)
+                        .header()
+                        .incidents())
+                .map(incident -> incident.endS() - incident.startS())
+                .containsExactly(600.0, 1800.0);
+    }
 
-@Test void refusesAParameterThatItsGeneratorIgnores() {
-assertThatThrownBy(() -> WorkloadGenerator.generateWorkload(Profile.PEAK.getDescription().withValue(LoadParameter.ROOT_EDIT_RATE, 0.1), 1)).hasMessage("root_edit_rate requires package_graph");
-}
+    @Test
+    void refusesAParameterThatItsGeneratorIgnores() {
+        assertThatThrownBy(() -> WorkloadGenerator.generateWorkload(
+                        Profile.PEAK.getDescription().withValue(LoadParameter.ROOT_EDIT_RATE, 0.1), 1))
+                .hasMessage("root_edit_rate requires package_graph");
+    }
 
     private static void assertDefectsCorrelate(List<WorkloadChange> changes, Predicate<WorkloadChange> isAffected) {
         Map<Boolean, Double> defectRates = changes.stream()

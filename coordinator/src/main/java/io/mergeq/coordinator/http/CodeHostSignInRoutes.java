@@ -1,0 +1,123 @@
+package io.mergeq.coordinator.http;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SignInMethods;
+import io.mergeq.codehost.signin.OAuthClient;
+import io.mergeq.codehost.signin.SignInException;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SignInConfig;
+import io.mergeq.config.Token;
+import io.mergeq.coordinator.auth.Authenticator;
+import io.mergeq.coordinator.auth.Identity;
+import io.mergeq.coordinator.auth.SignInLinks;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Signs a browser in through the code host. A cookie holds the attempt, so that any coordinator can serve the callback. */
+final class CodeHostSignInRoutes {
+    /** Access and team membership are read only at sign-in, so this bounds how long a revoked right lasts. */
+    private static final Duration SESSION_LIFETIME = Duration.ofHours(12);
+
+    private static final Duration ATTEMPT_LIFETIME = Duration.ofMinutes(10);
+    private static final String COOKIE_NAME = "mergeq-sign-in";
+    private static final Pattern ATTEMPT =
+            Pattern.compile("(?<state>[\\w-]+)\\.(?<verifier>[\\w-]{43,128})\\.(?<client>cli|web)");
+    private static final int MAX_CALLBACK_COUNT = 16;
+
+    private final OAuthClient client;
+    private final Authenticator authenticator;
+    private final SignInLinks links;
+    private final Semaphore callbackPermits = new Semaphore(MAX_CALLBACK_COUNT);
+
+    private CodeHostSignInRoutes(OAuthClient client, Authenticator authenticator, SignInLinks links) {
+        this.client = client;
+        this.authenticator = authenticator;
+        this.links = links;
+    }
+
+    /** Adds the routes if {@code config} has an OAuth application, and returns the sign-in form's providers. */
+    static List<SignInMethods.Provider> registerRoutes(
+            RoutesConfig routes, CoordinatorConfig config, Authenticator authenticator, SignInLinks links) {
+        CodeHostConfig host =
+                config.repository().flatMap(RepositoryConfig::codeHost).orElse(null);
+        if (host == null || host.signIn().isEmpty()) {
+            return List.of();
+        }
+        OAuthClient client =
+                new OAuthClient(host, host.signIn().get(), URI.create(host.publicUrl() + SignInConfig.CALLBACK_PATH));
+        CodeHostSignInRoutes handlers = new CodeHostSignInRoutes(client, authenticator, links);
+        routes.get("/auth/login", handlers::startAttempt);
+        routes.get(SignInConfig.CALLBACK_PATH, handlers::serveCallback);
+        return List.of(new SignInMethods.Provider(
+                host.type() == CodeHostConfig.Type.GITEA ? "Gitea" : "GitHub", "auth/login"));
+    }
+
+    private void startAttempt(Context context) {
+        String state = Token.generate().value();
+        String verifier = Token.generate().value();
+        setCookie(
+                context,
+                state + "." + verifier + "." + (context.queryParam("cli") == null ? "web" : "cli"),
+                ATTEMPT_LIFETIME);
+        context.redirect(client.createAuthorizationUrl(state, verifier).toString());
+    }
+
+    private void serveCallback(Context context) {
+        if (!callbackPermits.tryAcquire()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "the coordinator is at its limit of " + MAX_CALLBACK_COUNT + " sign-ins; reload the page");
+        }
+        try {
+            setCookie(context, "", Duration.ZERO);
+            context.contentType("text/plain; charset=utf-8").header("X-Content-Type-Options", "nosniff");
+            finishAttempt(context);
+        } catch (SignInException e) {
+            context.status(HttpStatus.FORBIDDEN).result("The sign-in failed: " + e.getMessage() + "\n");
+        } finally {
+            callbackPermits.release();
+        }
+    }
+
+    private void finishAttempt(Context context) throws SignInException {
+        Matcher attempt = ATTEMPT.matcher(Objects.requireNonNullElse(context.cookie(COOKIE_NAME), ""));
+        if (!attempt.matches() || !attempt.group("state").equals(context.queryParam("state"))) {
+            throw new SignInException("it has expired, or this browser did not start it; start again at "
+                    + client.host().publicUrl());
+        }
+        String grant = context.queryParam("code");
+        if (grant == null || grant.isBlank()) {
+            throw new SignInException("the code host granted no access");
+        }
+        OAuthClient.Account account = client.identifyUser(grant, attempt.group("verifier"));
+        String code = links.createCode(
+                authenticator.issueSession(new Identity(account.login(), account.role()), SESSION_LIFETIME));
+        if (attempt.group("client").equals("cli")) {
+            context.result("Paste this code into your own 'mergeq login'. It signs in as " + account.login()
+                    + ", so give it to nobody.\n\n" + code + "\n");
+        } else {
+            context.redirect(client.host().publicUrl() + "/#sign-in=" + code);
+        }
+    }
+
+    /** Without a Path attribute, the cookie applies to {@code auth/} under any prefix of a reverse proxy. */
+    private void setCookie(Context context, String value, Duration lifetime) {
+        String secure = client.callbackUrl().getScheme().equals("https") ? "; Secure" : "";
+        context.header("Cache-Control", "no-store")
+                .header(
+                        "Set-Cookie",
+                        COOKIE_NAME + "=" + value + "; Max-Age=" + lifetime.toSeconds() + "; HttpOnly; SameSite=Lax"
+                                + secure);
+    }
+}
