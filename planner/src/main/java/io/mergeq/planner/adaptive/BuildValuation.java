@@ -101,7 +101,8 @@ final class BuildValuation {
     }
 
     double getProbeValue(ProbeDesign probe) {
-        double revealed = getRevealedProbability(probe.clarity(), probe.conflictCoverage())
+        double revealed = getRevealedProbability(
+                        probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage())
                 + parameters.poolWeight() * probe.pooledRisk() * Bounds.max(0, probe.clarity() - conflictDetection);
         return parameters.probeWeight() * revealed * informationRate;
     }
@@ -125,7 +126,7 @@ final class BuildValuation {
             return path.runningCount == 0 ? soundProbability : 0;
         }
         if (path.runningCount < path.missingPassCount) {
-            return 1;
+            return path.runningCount == 0 ? 1 : soundProbability;
         }
         double flakeNeed = parameters.flakeWeight() * soundProbability;
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {

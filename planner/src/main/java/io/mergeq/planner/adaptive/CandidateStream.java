@@ -226,7 +226,7 @@ final class CandidateStream {
             }
         }
         CandidatePath path = valuation.createPath(excluded, unlikelyDependencies, key, distribution.getScore(excluded));
-        path.missingPassCount = 1;
+        path.missingPassCount = head.change.getRequiredPassCount();
         path.failed = scope != null && scope.isDecided(excluded);
         paths.add(path);
         return path;

@@ -72,6 +72,10 @@ final class DelayCostModel {
         return parameters.informedDescendantShare()
                         * compressRate(interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs)))
                 + curve.backlogDiscount
+                        * parameters.descendantWasteRate()
+                        * curve.descendantCount
+                        / (1 + curve.descendantCount / parameters.maxDependentCount())
+                + curve.backlogDiscount
                         * parameters.wasteRate()
                         * 10
                         * Math.pow(dependentCount / 10, parameters.dependentExponent());
@@ -114,13 +118,14 @@ final class DelayCostModel {
         head.delayCurve.backlogDiscount = computeBacklogDiscount(queueIndex);
         head.nearDependencies.removeIf(dependency -> dependency.resolved);
         double[] values = head.delayCurve.values;
-        Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 1);
+        head.delayCurve.descendantCount = 0;
+        Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 0);
         Arrays.fill(values, DESCENDANT_RATE, DESCENDANT_RATE + POINT_COUNT, 0);
         for (Head dependency : head.nearDependencies) {
             double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
                 values[UNBLOCKED + point] =
-                        Bounds.min(values[UNBLOCKED + point] * other[READY + point], other[UNBLOCKED + point]);
+                        Bounds.max(values[UNBLOCKED + point] + other[READY + point], other[UNBLOCKED + point]);
             }
         }
         ReadinessForecast forecast = head.delayCurve.forecast;
@@ -134,10 +139,11 @@ final class DelayCostModel {
                                 * forecast.getReadyProbability(
                                         getGridTimeMs(point), parameters.forecastSpread() * timeScaleMs);
             }
-            double unblocked = Bounds.max(1e-30, values[UNBLOCKED + point] * ready);
-            values[READY + point] = ready;
-            values[UNBLOCKED + point] = unblocked;
-            values[OWN_RATE + point] = unblocked * (parameters.baseRate() + getTailRate(head, bodyOdds));
+            double hazard = ready < 1 ? -Math.log(ready) : 0;
+            values[READY + point] = hazard;
+            values[UNBLOCKED + point] += hazard;
+            values[OWN_RATE + point] =
+                    getWeight(values[UNBLOCKED + point]) * (parameters.baseRate() + getTailRate(head, bodyOdds));
             bodyOdds *= bodyOddsFactorPerStep;
         }
     }
@@ -146,6 +152,8 @@ final class DelayCostModel {
     private static void computeBackward(Head head) {
         double[] values = head.delayCurve.values;
         for (Head dependency : head.nearDependencies) {
+            dependency.delayCurve.descendantCount =
+                    1 + Math.max(dependency.delayCurve.descendantCount, head.delayCurve.descendantCount);
             double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
                 other[DESCENDANT_RATE + point] = values[OWN_RATE + point]
@@ -179,10 +187,20 @@ final class DelayCostModel {
     }
 
     /** Interpolates {@code series} at {@code position}, conditional on the head's own readiness. */
-    private static double interpolateRate(double[] values, int series, double position) {
+    private double interpolateRate(double[] values, int series, double position) {
         int lower = Math.min(POINT_COUNT - 2, (int) position);
         double fraction = position - lower;
-        return (1 - fraction) * values[series + lower] / values[READY + lower]
-                + fraction * values[series + lower + 1] / values[READY + lower + 1];
+        return (1 - fraction) * getConditionalRate(values, series, lower)
+                + fraction * getConditionalRate(values, series, lower + 1);
+    }
+
+    private double getConditionalRate(double[] values, int series, int point) {
+        double total = values[UNBLOCKED + point];
+        return values[series + point] * getWeight(total - values[READY + point]) / getWeight(total);
+    }
+
+    private double getWeight(double hazard) {
+        return 1
+                / (1 + hazard * (parameters.hazardWeight() + parameters.hazardCurvature() * hazard * (1 + hazard / 2)));
     }
 }

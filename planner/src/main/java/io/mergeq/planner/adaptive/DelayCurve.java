@@ -21,8 +21,8 @@ final class DelayCurve {
     /** One array, so that a pass reads 128 consecutive bytes per edge. */
     final double[] values = new double[4 * POINT_COUNT];
 
-    /** Whether {@link #UNBLOCKED} is below 1 anywhere. Otherwise the head changes no curve of its dependents. */
-    boolean blocking;
+    /** An estimate of the number of transitive dependents. */
+    int descendantCount;
 
     ReadinessForecast forecast = ReadinessForecast.READY;
 

@@ -181,6 +181,7 @@ final class Head {
 
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
     boolean publishProbability() {
+        belief.setParentLandProbability(parent == null ? 1 : parent.landProbability);
         blame = belief.getBlameProbability();
         defectRisk = belief.getUntestedDefectProbability() * untestedRiskFactor;
         conflictRisk = belief.getUntestedConflictProbability();

@@ -11,8 +11,6 @@ import java.util.function.IntSupplier;
 
 /** Keeps the candidates of the heads up to date, in small steps, and turns them into the commands of a round. */
 final class HeadEvaluator {
-    /** In mean build durations. */
-    private static final double SWEEP_PERIOD = 0.05;
 
     /** Keeps the sweeps of a long queue of very short builds from occupying the thread. */
     private static final double MIN_SWEEP_MS_PER_HEAD = 0.25;
@@ -51,7 +49,7 @@ final class HeadEvaluator {
         this.priors = priors;
         this.cancellingCount = cancellingCount;
         this.allocator = new ValueAllocator(context.parameters());
-        this.verdicts = new VerdictAdvisor();
+        this.verdicts = new VerdictAdvisor(context.queue(), context.parameters());
         this.nowMs = context.queue().getTimeMs();
     }
 
@@ -171,7 +169,9 @@ final class HeadEvaluator {
 
     private double getSweepPeriodMs() {
         double minPeriodMs = MIN_SWEEP_MS_PER_HEAD * graph.getHeads().size();
-        return Math.max(Math.max(MIN_IDLE_INTERVAL_MS, minPeriodMs), SWEEP_PERIOD * costs.getTimeScaleMs());
+        return Math.max(
+                Math.max(MIN_IDLE_INTERVAL_MS, minPeriodMs),
+                context.parameters().sweepPeriod() * costs.getTimeScaleMs());
     }
 
     private void refreshGroups() {
@@ -186,6 +186,7 @@ final class HeadEvaluator {
         }
         refreshGroups();
         schedule.startSweep(heads, nowMs);
+
         workCount += costs.recomputeCurves(heads, nowMs, allocator.getMeanPrice());
         if (urgencyChanged) {
             urgencyChanged = false;

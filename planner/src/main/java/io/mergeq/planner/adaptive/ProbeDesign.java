@@ -39,7 +39,12 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
             return ALONE;
         }
         // The solution of share * singleRisk + share^2 * pairRisk = maxProbeRisk.
-        double root = Math.sqrt(singleRisk * singleRisk + 4 * pairRisk * parameters.maxProbeRisk());
+        double root = Math.sqrt(singleRisk * singleRisk
+                + 4
+                        * pairRisk
+                        * (head.finishedProbeCount == 0 || head.blame > 0.1
+                                ? parameters.maxFirstProbeRisk()
+                                : parameters.maxProbeRisk()));
         double share = Bounds.min(1, (root - singleRisk) / (2 * pairRisk));
         double untestedCount =
                 head.belief.getUntestedConflictShare() * (dependencies.length + head.landedDependencyCount);
@@ -73,6 +78,8 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
         if (dependency.blame > 0) {
             risk += dependency.blame * (1 - dependency.belief.getConflictBlameShare());
         }
-        return dependency.parent == null ? risk : risk + dependency.parent.defectRisk;
+        return dependency.parent == null
+                ? risk
+                : risk + dependency.parent.defectRisk + (1 - dependency.parent.getLandProbability()) / 10;
     }
 }

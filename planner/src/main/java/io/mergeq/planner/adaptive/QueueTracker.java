@@ -121,8 +121,11 @@ final class QueueTracker implements QueueObserver {
         }
         if (outcome == null) {
             model.discardFailures(head.belief, build -> true);
-        } else if (head.rejectable && outcome.verdict() instanceof Verdict.Failed) {
-            priors.learnConflictShare(head.belief.getConflictBlameShare());
+        } else if (outcome.isLanded() || head.rejectable) {
+            priors.learnIntermittence(head.belief.getIntermittentProbability());
+            if (head.dependencyCount + head.landedDependencyCount > 0) {
+                priors.learnConflict(outcome.isLanded() ? 0 : head.belief.getConflictBlameShare());
+            }
         }
         if (outcome != null && outcome.verdict() instanceof Verdict.Landed landed) {
             model.removeLandedChange(head.belief, landed.mainlineIndex());

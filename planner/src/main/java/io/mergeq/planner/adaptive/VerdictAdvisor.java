@@ -1,20 +1,40 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Command;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.VerdictRules;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ConflictEstimate;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Proposes to fail each change whose failure both the outcome model and the state machine consider confirmed. */
+/**
+ * Proposes to fail each change whose failure both the outcome model and the state machine consider confirmed, and to
+ * require further passes of each change that may have an intermittent defect.
+ */
 final class VerdictAdvisor {
+    private static final int MAX_CONFIRMING_PASSES = 4;
 
+    /** A change that is less likely to have an intermittent defect needs one pass. */
+    private static final double MIN_INTERMITTENT_PROBABILITY = 0.01;
+
+    private final QueueView queue;
+    private final PlannerParameters parameters;
     private final Set<Head> headsToCheck = new LinkedHashSet<>();
 
+    VerdictAdvisor(QueueView queue, PlannerParameters parameters) {
+        this.queue = queue;
+        this.parameters = parameters;
+    }
+
     void scheduleCheck(Head head) {
-        if (head.rejectable) {
+        if (head.blame > MIN_INTERMITTENT_PROBABILITY || head.change.getRequiredPassCount() > 1) {
             headsToCheck.add(head);
         }
     }
@@ -24,13 +44,51 @@ final class VerdictAdvisor {
     }
 
     List<Command> proposeCommands() {
-        // A proposed head stays scheduled until it is resolved, because the command may be dropped.
-        headsToCheck.removeIf(head -> !head.rejectable || VerdictRules.findConfirmedFailure(head.change) == null);
         List<Command> commands = new ArrayList<>();
-        for (Head head : headsToCheck) {
-            ConflictEstimate conflict = head.belief.estimateConflict();
-            commands.add(new Command.FailChange(head.id, conflict.conflictsWith()));
+        // A head stays scheduled until it needs no command, because a command may be dropped.
+        for (Iterator<Head> heads = headsToCheck.iterator(); heads.hasNext(); ) {
+            Command command = findCommand(heads.next());
+            if (command == null) {
+                heads.remove();
+            } else {
+                commands.add(command);
+            }
         }
         return commands;
+    }
+
+    private @Nullable Command findCommand(Head head) {
+        if (head.change.isFailureDeferred() || queue.getMainline().isLanding(head.id)) {
+            return null;
+        }
+        if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
+            ConflictEstimate conflict = head.belief.estimateConflict();
+            return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
+        }
+        int passCount = queue.getRulesVersion() < RulesVersion.V2 ? 1 : computeRequiredPassCount(head);
+        return passCount == head.change.getRequiredPassCount() ? null : new Command.RequirePasses(head.id, passCount);
+    }
+
+    /** Returns the number of passes after which the odds of an intermittent defect would be acceptable. */
+    private int computeRequiredPassCount(Head head) {
+        double probability = head.belief.getIntermittentProbability();
+        if (probability < MIN_INTERMITTENT_PROBABILITY) {
+            return 1;
+        }
+        if (head.rejectable) {
+            // The state machine fails a change only while it lacks a required pass.
+            return probability > 0.5 ? VerdictRules.MAX_REQUIRED_PASSES : head.change.getRequiredPassCount();
+        }
+        double odds = probability / (1 - head.blame);
+        if (odds <= parameters.maxIntermittentOdds()) {
+            return 1;
+        }
+        int passCount = (int) head.change.getConclusiveBuilds().stream()
+                .filter(build -> build.getRecord().result() == BuildResult.PASSED && build.isEligibleForLanding())
+                .count();
+        for (; odds > parameters.maxIntermittentOdds() && passCount < MAX_CONFIRMING_PASSES; passCount++) {
+            odds /= 2;
+        }
+        return Math.min(MAX_CONFIRMING_PASSES, passCount);
     }
 }

@@ -118,7 +118,7 @@ final class CauseCollector {
             }
             double pairOdds = entry.change.getConflictOdds(partner);
             odds += pairOdds;
-            harmfulOdds += partner.isDiscarded() ? 0 : pairOdds * (1 - partner.getBlameProbability());
+            harmfulOdds += pairOdds * partner.getPresenceProbability();
         }
         addCause(entry.change, Cause.Kind.CONFLICT, runMask, odds, harmfulOdds / odds);
     }

@@ -56,6 +56,7 @@ public final class ChangeBelief {
     private @Nullable Suspicion mainSuspicion;
     private double blameProbability;
     private double propagatedBlame;
+    private double parentLandProbability = 1;
     private long cachedBuildId = -1;
     private boolean inCachedTree;
     private boolean stale;
@@ -84,6 +85,19 @@ public final class ChangeBelief {
     /** Returns the probability that nothing but flakes fails a build of this change whose assumptions hold. */
     public double getSoundProbability() {
         return 1 - blameProbability - getUntestedDefectProbability() - getUntestedConflictProbability();
+    }
+
+    /** Sets the probability that the stack parent lands, without which no conflict with this change is harmful. */
+    public void setParentLandProbability(double probability) {
+        parentLandProbability = probability;
+    }
+
+    /** Returns the probability that a conflict with this change harms a dependent. */
+    double getPresenceProbability() {
+        if (removed) {
+            return isLanded() ? 1 : 0;
+        }
+        return (1 - blameProbability) * parentLandProbability;
     }
 
     /** Returns the probability that this change is unsound in a way that has already failed a build. */
@@ -230,11 +244,6 @@ public final class ChangeBelief {
 
     boolean isLanded() {
         return mainlineIndex != Long.MAX_VALUE;
-    }
-
-    /** Returns whether the change has left the queue without landing. */
-    boolean isDiscarded() {
-        return removed && !isLanded();
     }
 
     /** Drops every reference to other changes. */

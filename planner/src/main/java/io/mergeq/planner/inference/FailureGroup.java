@@ -62,6 +62,17 @@ public final class FailureGroup {
                 .anyMatch(suspicion -> suspicion.involvement - suspicion.blame + suspicion.conflictBlame > 0.1);
     }
 
+    /** Returns a new group with the failures for which {@link #solveGroup} had no room. */
+    FailureGroup splitOffOverflow() {
+        FailureGroup overflow = new FailureGroup(target);
+        overflow.addedFailures.addAll(addedFailures);
+        addedFailures.clear();
+        if (target != null) {
+            target.group = overflow;
+        }
+        return overflow;
+    }
+
     boolean hasUnsolvedFailures() {
         return !addedFailures.isEmpty();
     }
@@ -127,7 +138,7 @@ public final class FailureGroup {
             workCount += collector.getWorkCount() + sampler.getWorkCount();
             excessFlakeRate = sampler.getMeanExcessFlakeRate();
         }
-        if (target != null) {
+        if (target != null && target.group == this) {
             target.setExcessFlakeRate(excessFlakeRate);
         }
         previous.forEach(suspicion -> suspicion.change.removeSuspicion(suspicion));
@@ -152,18 +163,20 @@ public final class FailureGroup {
             }
         }
         removedFailures = 0;
-        failures.addAll(addedFailures);
-        addedFailures.clear();
-        // The failures of earlier heads have fewer possible causes, so they say most. Those of resolved heads say
-        // least.
-        failures.sort(
-                Comparator.comparing((Failure failure) -> failure.tree().head.isRemoved())
-                        .thenComparingLong(failure -> failure.tree().head.getIndex()));
-        failures.subList(Math.min(Long.SIZE, failures.size()), failures.size()).clear();
+        List<Failure> accepted = addedFailures.subList(0, Math.min(addedFailures.size(), Long.SIZE - failures.size()));
+        failures.addAll(accepted);
+        accepted.clear();
+        // The failures of earlier heads have fewer possible causes, so they say most.
+        failures.sort(Comparator.comparingLong(failure -> failure.tree().head.getIndex()));
     }
 
-    /** Returns the mask of the last failure of the likely cause that explains most, or 0 if none explains many. */
+    /** Returns the mask of a resolved head's failure, or of the last one of a cause that explains many, or 0. */
     private long findRedundantFailure() {
+        for (int index = 0; index < failures.size(); index++) {
+            if (failures.get(index).tree().head.isRemoved() && (removedFailures >>> index & 1) == 0) {
+                return 1L << index;
+            }
+        }
         long largest = 0;
         for (Suspicion suspicion : suspicions) {
             long explained = suspicion.explainedFailures & ~removedFailures;

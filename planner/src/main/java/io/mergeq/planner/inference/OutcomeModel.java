@@ -71,15 +71,11 @@ public final class OutcomeModel {
         ChangeBelief belief = new ChangeBelief(spec, addedCount++, staleBeliefs);
         targets.addChange(belief);
         double risk = priors.getDefectProbability(spec);
-        // A conflict takes two changes, so its prior mixes the mean risk with the change's own.
-        double conflictRisk = belief.untestedPairWeight == 0
-                ? 0
-                : parameters.conflictPriorWeight()
-                        * priors.getConflictShare()
-                        * (priors.getMeanDefectProbability() + risk)
-                        / 2;
+
+        double conflictRisk =
+                belief.untestedPairWeight == 0 ? 0 : parameters.conflictPriorWeight() * priors.getConflictProbability();
         belief.setConflictPrior(conflictRisk);
-        belief.defectPrior = Math.max(risk / 3, risk - conflictRisk);
+        belief.defectPrior = Math.max(risk * 0.7, risk - conflictRisk);
         belief.intermittentPrior =
                 parameters.intermittentPrior() + parameters.intermittentGain() * priors.getIntermittentProbability();
         belief.flakePrior = priors.getFlakeProbability(spec);
@@ -290,9 +286,14 @@ public final class OutcomeModel {
                 change.suspicions.forEach(suspicion -> scheduleGroup(suspicion.group));
             }
         });
+        if (group.hasUnsolvedFailures()) {
+            FailureGroup overflow = group.splitOffOverflow();
+            groups.add(overflow);
+            observeEvidence(overflow);
+        }
         workCount += group.workCount;
         credit = Math.max(-MAX_CREDIT, credit - group.workCount);
-        if (group.failures.isEmpty() && groups.remove(group) && group.target != null) {
+        if (group.failures.isEmpty() && groups.remove(group) && group.target != null && group.target.group == group) {
             group.target.group = null;
             targets.removeIfUnused(group.target);
         }

@@ -6,6 +6,8 @@ import java.util.Arrays;
 final class TargetEntry {
     private static final ChangeBelief[] NO_PARTNERS = {};
 
+    private static final double MIN_PRESENCE = 0.1;
+
     final ChangeBelief change;
     final TargetState target;
     int passCount;
@@ -38,9 +40,13 @@ final class TargetEntry {
         }
         mayHavePrerequisite &= !tree.isProbe;
         int remainingCount = 0;
-        // A conflict with a discarded partner is harmless, but may still be the explanation of a failure.
+        // A conflict with a partner that will not land is harmless, but may still be the explanation of a failure.
         for (ChangeBelief partner : untestedPartners) {
-            if ((partner.isDiscarded() && change.suspicions.isEmpty()) || partner.isInTree(tree)) {
+            if (partner.isInTree(tree)
+                    || (partner.getPresenceProbability() < MIN_PRESENCE
+                            && change.getBlameProbability() < MIN_PRESENCE
+                            && change.suspicions.stream()
+                                    .allMatch(suspicion -> suspicion.involvement < MIN_PRESENCE))) {
                 change.untestedPairWeight -= change.getPairWeight(partner);
             } else {
                 untestedPartners[remainingCount++] = partner;

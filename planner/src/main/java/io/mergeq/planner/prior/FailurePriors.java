@@ -14,16 +14,22 @@ public final class FailurePriors {
     private final RateModel defects = new RateModel(0.07);
     private final RateModel flakes = new RateModel(0.03);
     private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
-    private final MovingAverage conflictShare = new MovingAverage(0.2, 10, 300);
+    private final MovingAverage conflictRate = new MovingAverage(0.015, 1000, 5000);
     private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
+    private final MovingAverage intermittentRate = new MovingAverage(0, 200, 2000);
     private final MovingAverage cancelRate = new MovingAverage(0.01, 100, 3000);
     private final MovingAverage cancelAgeMs = new MovingAverage(0, 0, 100);
 
+    private final MovingAverage cancelAgeSquareMs = new MovingAverage(0, 0, 100);
+
     public void learnOutcome(ChangeOutcome outcome) {
         Verdict verdict = outcome.verdict();
+
         cancelRate.addSample(verdict instanceof Verdict.Cancelled ? 1 : 0);
         if (verdict instanceof Verdict.Cancelled) {
-            cancelAgeMs.addSample((double) (outcome.resolvedAtMs() - outcome.acceptedAtMs()));
+            double ageMs = (double) Math.max(1, outcome.resolvedAtMs() - outcome.acceptedAtMs());
+            cancelAgeMs.addSample(ageMs);
+            cancelAgeSquareMs.addSample(ageMs * ageMs);
         } else if (verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.BUILD_FAILED) {
             learnDefect(outcome, failed);
         } else if (outcome.isLanded()) {
@@ -31,9 +37,9 @@ public final class FailurePriors {
         }
     }
 
-    /** Records the probability, given the builds, that a rejected change was rejected for a conflict. */
-    public void learnConflictShare(double probability) {
-        conflictShare.addSample(probability);
+    /** Records the probability, given the builds, that a final change with dependencies conflicted with one. */
+    public void learnConflict(double probability) {
+        conflictRate.addSample(probability);
     }
 
     /** Returns the probability that {@code change} has a defect of its own or conflicts with a dependency. */
@@ -45,9 +51,9 @@ public final class FailurePriors {
         return Math.max(0.002, Math.min(0.3, defectRate.getMean()));
     }
 
-    /** Returns the share of {@link #getDefectProbability} that is due to conflicts with dependencies. */
-    public double getConflictShare() {
-        return Math.max(0.05, Math.min(0.9, conflictShare.getMean()));
+    /** Returns the probability that a change with dependencies conflicts with one. */
+    public double getConflictProbability() {
+        return Math.max(0.001, Math.min(0.2, conflictRate.getMean()));
     }
 
     /** Returns the probability that a change passes only on top of one of its dependencies. */
@@ -55,8 +61,14 @@ public final class FailurePriors {
         return Math.max(0.001, prerequisiteRate.getMean());
     }
 
+    /** Records the probability, given the builds, that a final change had an intermittent defect which failed one. */
+    public void learnIntermittence(double probability) {
+        intermittentRate.addSample(probability);
+    }
+
+    /** Returns the share of changes that fail a build through an intermittent defect. */
     public double getIntermittentProbability() {
-        return 0;
+        return intermittentRate.getMean();
     }
 
     public double getFlakeProbability(ChangeSpec change) {
@@ -71,7 +83,13 @@ public final class FailurePriors {
     /** Returns the probability that the author will still withdraw a change that has been pending for {@code ageMs}. */
     public double getCancelProbability(double ageMs) {
         double meanAgeMs = cancelAgeMs.getMean();
-        return Math.min(0.5, cancelRate.getMean()) * (meanAgeMs > 0 ? Math.exp(-ageMs / meanAgeMs) : 1);
+        double rate = Math.min(0.5, cancelRate.getMean());
+        if (meanAgeMs == 0) {
+            return rate;
+        }
+        // A Weibull distribution with about the observed mean and variance.
+        double variation = Math.sqrt(Math.max(0.25, cancelAgeSquareMs.getMean() / (meanAgeMs * meanAgeMs) - 1));
+        return rate * Math.exp(-Math.pow(0.9 * ageMs / meanAgeMs, 1 / variation));
     }
 
     /** Returns the targets of {@code change} that a failed build names, or all of them if it names none of them. */
@@ -100,7 +118,8 @@ public final class FailurePriors {
             boolean failed = build.result() == BuildResult.FAILED;
             if (!build.isContradicted()) {
                 flakes.addSample(change, failed ? getBlamedTargets(change, build.failedTargets()) : List.of());
-            } else if (build.spec().kind() == BuildKind.PROBE) {
+            } else if (build.spec().kind() == BuildKind.PROBE
+                    && build.spec().assumesLanded().isEmpty()) {
                 prerequisiteRate.addSample((failed ? 1 : 0) - flakes.getProbability(change));
             }
         }
