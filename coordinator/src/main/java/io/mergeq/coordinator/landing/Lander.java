@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ public final class Lander {
     private final InstantSource clock;
     private final Duration minPushInterval;
     private final LandingCheck check;
+    private final Supplier<String> intentIds;
     private final PrefixBisection bisection = new PrefixBisection();
 
     private Instant polledAt = Instant.EPOCH;
@@ -76,7 +78,13 @@ public final class Lander {
             InstantSource clock,
             LandingOptions options,
             LandingCheck check) {
-        this(queue, new GitLandingRepository(mirror, inspector, options), clock, options.minPushInterval(), check);
+        this(
+                queue,
+                new GitLandingRepository(mirror, inspector, options),
+                clock,
+                options.minPushInterval(),
+                check,
+                () -> UUID.randomUUID().toString());
     }
 
     public Lander(
@@ -84,13 +92,15 @@ public final class Lander {
             LandingRepository repository,
             InstantSource clock,
             Duration minPushInterval,
-            LandingCheck check) {
+            LandingCheck check,
+            Supplier<String> intentIds) {
         this.queue = queue;
         this.repository = repository;
         this.recorder = new MainlineRecorder(queue, repository);
         this.clock = clock;
         this.minPushInterval = minPushInterval;
         this.check = check;
+        this.intentIds = intentIds;
     }
 
     /** Finishes the open intent, or records a direct push, or opens an intent. */
@@ -176,8 +186,7 @@ public final class Lander {
         if (members.isEmpty()) {
             handleUnlandableChange(changes.get(0).spec().id(), tip, result);
         } else {
-            checkedIntent =
-                    new LandingIntent(UUID.randomUUID().toString(), tip, repository.readFence(), commitTimeS, members);
+            checkedIntent = new LandingIntent(intentIds.get(), tip, repository.readFence(), commitTimeS, members);
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
         }
     }

@@ -33,14 +33,14 @@ public final class ClusterLogStore implements BuildLogReader {
     private final QueueService service;
     private final LiveLogEndpoint liveLogs;
     private final LocalLogStore localStore;
-    private final List<Channel> peers;
+    private final NodeTransport transport;
 
     private ClusterLogStore(
-            QueueService service, LiveLogEndpoint liveLogs, LocalLogStore localStore, List<Channel> peers) {
+            QueueService service, LiveLogEndpoint liveLogs, LocalLogStore localStore, NodeTransport transport) {
         this.service = service;
         this.liveLogs = liveLogs;
         this.localStore = localStore;
-        this.peers = peers;
+        this.transport = transport;
     }
 
     /** Opens the logs in {@code dataDirectory}, and adds their services to {@code transport}. */
@@ -52,11 +52,7 @@ public final class ClusterLogStore implements BuildLogReader {
         workers.addService(liveLogs);
         workers.addService(new LogUploadEndpoint(localStore, service));
         transport.addPeerService(new LogReadEndpoint(localStore));
-        return new ClusterLogStore(
-                service,
-                liveLogs,
-                localStore,
-                transport.getPeerIds().stream().map(transport::getPeerChannel).toList());
+        return new ClusterLogStore(service, liveLogs, localStore, transport);
     }
 
     @Override
@@ -99,6 +95,8 @@ public final class ClusterLogStore implements BuildLogReader {
         BuildLogProto.ReadLogRequest request = BuildLogProto.ReadLogRequest.newBuilder()
                 .setBuildId(build.value())
                 .build();
+        List<Channel> peers =
+                transport.getPeerIds().stream().map(transport::getPeerChannel).toList();
         List<ListenableFuture<BuildLogProto.ReadLogResponse>> responses = peers.stream()
                 .map(peer -> LogReadServiceGrpc.newFutureStub(peer)
                         .withDeadlineAfter(PEER_TIMEOUT_MS, TimeUnit.MILLISECONDS)

@@ -49,7 +49,7 @@ final class HookCheck {
                         commit + ":" + branchRef,
                         commit + ":" + CONFLICTING_REF,
                         commit + ":" + CONFLICTING_REF + "/conflict"),
-                IntentPusher.PUSH_TIMEOUT);
+                GitIntentRemote.PUSH_TIMEOUT);
         PushRefusal check = PushRefusal.fromPush(push, branchRef);
         return check.isRejectedByRemote()
                 && !namesGeneralCause(check, commit + "^!")

@@ -62,7 +62,7 @@ final class MembershipManager {
         LogPosition target =
                 Objects.requireNonNullElse(previousPosition, round.ownState().logPosition());
         previousPosition = round.ownState().logPosition();
-        if (node.isLeader() && changesAllowed.getAsBoolean()) {
+        if (node.isLeader() && round.ownState().ready() && changesAllowed.getAsBoolean()) {
             createPolicy(current)
                     .findAutomaticChange(
                             Maps.filterValues(

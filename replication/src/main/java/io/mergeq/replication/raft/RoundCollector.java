@@ -57,14 +57,20 @@ final class RoundCollector {
                 .removeIf(response -> !incarnations.isLatest(
                         response.getKey(), response.getValue().getIncarnation()));
         round = poller.createRound(responses);
-        if (round.getMissingIds().isEmpty()) {
-            responses.keySet().removeAll(findMajorityWithoutData(round, responses));
-        } else {
+        Set<String> idsWithoutData = findMajorityWithoutData(round, responses);
+        if (!round.getMissingIds().isEmpty()) {
             logReason("peers " + round.getMissingIds()
                     + " are starting, or their addresses belong to replaced processes");
-        }
-        if (!round.getMembership().getMemberIds().contains(round.nodeId())) {
+        } else if (!idsWithoutData.isEmpty()) {
+            responses.keySet().removeAll(idsWithoutData);
+            logReason("its storage was damaged and peers " + idsWithoutData
+                    + " have lost theirs too, so acknowledged requests may be lost;"
+                    + " restore a backup, or accept the loss by deleting " + recovery.getMarkerFile()
+                    + " and restarting");
+        } else if (!round.getMembership().getMemberIds().contains(round.nodeId())) {
             logReason("it is not among the members " + round.getMembership().getMemberIds());
+        } else if (round.getMembership().learnerIds().contains(round.nodeId())) {
+            logReason("it is a learner until the leader has reached it and it has caught up");
         }
         return Optional.of(poller.createRound(responses));
     }
@@ -78,9 +84,6 @@ final class RoundCollector {
                 || !round.getMembership().hasAnyMajority(Sets.union(peerIds, Set.of(round.nodeId())))) {
             return Set.of();
         }
-        logReason("its storage was damaged and peers " + peerIds
-                + " have lost theirs too, so acknowledged requests may be lost;"
-                + " restore a backup, or accept the loss by deleting " + recovery.getMarkerFile() + " and restarting");
         return peerIds;
     }
 

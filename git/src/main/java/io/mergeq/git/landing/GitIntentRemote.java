@@ -1,0 +1,103 @@
+package io.mergeq.git.landing;
+
+import com.google.common.collect.Lists;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CommitWriter;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitResult;
+import io.mergeq.git.Mirror;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Pushes intents to a real remote, through a mirror. */
+record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentRemote {
+    static final Duration PUSH_TIMEOUT = Duration.ofMinutes(10);
+
+    @Override
+    public RemoteRefs readRefs() throws GitException {
+        return RemoteRefs.readRefs(mirror, options.fenceRef());
+    }
+
+    @Override
+    public boolean reproduceCommits(LandingIntent intent, List<Submission> changes) throws GitException {
+        // Another version of git may merge differently.
+        return mirror.containsCommits(List.of(intent.getTipCommit()))
+                || new ChangeApplier(mirror, options.commits())
+                        .applyChanges(
+                                intent.baseCommit(),
+                                Lists.transform(changes, Submission::toTreeChange),
+                                intent.commitTimeS())
+                        .tip()
+                        .equals(intent.getTipCommit());
+    }
+
+    @Override
+    public Optional<FailedPush> pushLanding(LandingIntent intent, String branchRef) throws GitException {
+        GitResult push = pushFence(
+                intent,
+                writeFence(intent, "landed"),
+                List.of(
+                        "--atomic",
+                        "--force-with-lease=" + branchRef + ":" + intent.baseCommit(),
+                        intent.getTipCommit() + ":" + branchRef));
+        return push.exitStatus() == 0 ? Optional.empty() : Optional.of(() -> findCause(intent, branchRef, push));
+    }
+
+    @Override
+    public void pushAbandonment(LandingIntent intent) throws GitException {
+        GitResult push = pushFence(intent, writeFence(intent, "abandoned"), List.of());
+        if (push.exitStatus() != 0) {
+            throw new GitException("the push of " + options.fenceRef() + " failed: "
+                    + PushRefusal.fromPush(push, options.fenceRef()).formatMessage());
+        }
+    }
+
+    @Override
+    public boolean isLandingFence(LandingIntent intent, String fence) throws GitException {
+        // Version 0.1.0 wrote fences with time 0.
+        return fence.equals(writeFence(intent, "landed")) || fence.equals(writeFence(intent, "landed", 0));
+    }
+
+    private IntentOutcome findCause(LandingIntent intent, String branchRef, GitResult push) throws GitException {
+        PushRefusal refusal = PushRefusal.fromPush(push, branchRef);
+        boolean declined = refusal.isDeclinedByHook()
+                && new HookCheck(mirror, options.commits()).isCausedByCommits(intent, branchRef, refusal);
+        return new IntentOutcome(
+                declined ? IntentOutcome.Kind.DECLINED : IntentOutcome.Kind.REMOTE_ERROR, refusal.formatMessage());
+    }
+
+    private GitResult pushFence(LandingIntent intent, String fence, List<String> mainlineArguments)
+            throws GitException {
+        mirror.fetchCommits(listFenceParents(intent));
+        List<String> arguments = new ArrayList<>(mainlineArguments);
+        arguments.add("--force-with-lease=" + options.fenceRef() + ":" + intent.expectedFence());
+        arguments.add(fence + ":" + options.fenceRef());
+        return mirror.pushRefs(arguments, PUSH_TIMEOUT);
+    }
+
+    /** The time is recent, because both sides of a push read all history that is newer than a pushed commit. */
+    private String writeFence(LandingIntent intent, String outcome) throws GitException {
+        return writeFence(intent, outcome, intent.commitTimeS());
+    }
+
+    private String writeFence(LandingIntent intent, String outcome, long timeS) throws GitException {
+        CommitWriter writer = new CommitWriter(mirror);
+        return writer.writeInternalCommit(
+                writer.writeEmptyTree(),
+                listFenceParents(intent),
+                timeS,
+                "Intent " + intent.id() + " " + outcome + "\n");
+    }
+
+    /** A fence that is a branch only moves forward, because code hosts refuse to force-push a protected branch. */
+    private List<String> listFenceParents(LandingIntent intent) {
+        return options.fenceRef().startsWith("refs/heads/")
+                        && !intent.expectedFence().isEmpty()
+                ? List.of(intent.expectedFence())
+                : List.of();
+    }
+}

@@ -1,0 +1,30 @@
+package io.mergeq.git.landing;
+
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.GitException;
+import java.util.List;
+import java.util.Optional;
+
+/** The operations on the remote from which {@link IntentPusher} decides an intent. A push that fails may still take effect. */
+public interface IntentRemote {
+    /** A push that was not confirmed. */
+    interface FailedPush {
+        /** Finds the cause, assuming that the remote has not changed. This may push. */
+        IntentOutcome findCause() throws GitException;
+    }
+
+    RemoteRefs readRefs() throws GitException;
+
+    /** Creates the commits of {@code intent} if they are missing, and returns whether they exist. */
+    boolean reproduceCommits(LandingIntent intent, List<Submission> changes) throws GitException;
+
+    /** Moves {@code branchRef} and the fence together, if both have the values that {@code intent} expects. */
+    Optional<FailedPush> pushLanding(LandingIntent intent, String branchRef) throws GitException;
+
+    /** Moves only the fence, if it has the value that {@code intent} expects. Throws unless the push is confirmed. */
+    void pushAbandonment(LandingIntent intent) throws GitException;
+
+    /** Returns whether {@code fence} is the value that the landing of {@code intent} writes. */
+    boolean isLandingFence(LandingIntent intent, String fence) throws GitException;
+}
