@@ -24,3 +24,22 @@ No split helps when many commits change the same file, such as a list of depende
 Scaling all gaps by one factor would turn a busy quarter into an hour of overload, and Poisson arrivals would separate
 the related commits that arrive together. Neither was built. The importer anchors every 100th commit, about five minutes
 at peak, to a Poisson process. Other block sizes are unmeasured.
+
+## Stacks
+A stacked change has all targets of its parent, so stacks raise the lowest dependency count that splitting can reach. These are the
+counts for a request of 13, on the newest 7,232 commits:
+
+| Repository | Stacks of up to 8 | Up to 3, excluding `\.(md\|txt\|lock\|num)$\|build\.info$` |
+| --- | --- | --- |
+| FFmpeg/FFmpeg | 14.5 | |
+| golang/go | 13.0 | |
+| neovim/neovim | 29.4 | 18.4 |
+| openssl/openssl | 22.1 | 13.0 |
+| rails/rails | 37.6 | 13.0 |
+| SerenityOS/serenity | 28.1 | 13.0 |
+
+A request of 40 with stacks of up to 8 gives 39.9 to 44.5 on all six.
+
+## The built-in package graph
+The graph is fixed, and its seed decides how wide the popular packages are. Over eight seeds, `layered` had 6.6 to 7.9 targets per
+change and 12.1 to 13.7 overlapping changes among the previous 400. The reference generator has 7.7 and 12.6. Seed 1 has 7.4 and 12.5.

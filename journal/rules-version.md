@@ -1,0 +1,32 @@
+# Versioning the rules
+
+## Problem
+The log stores commands. Release 0.2 changed one rule by adding a flag to one command (`lands_without_build`), and still needed a
+pause for its upgrade. Release 0.3 changes failure attribution, hedges, probes, order and the representation of paths.
+
+## Options
+| Option | Result |
+| --- | --- |
+| A flag per command | Not built. An old replica ignores an unknown Protobuf field, so it applies another rule without an error |
+| Log results instead of commands | Not built. It replaces the stored format, and old logs would still need the old rules |
+| One replicated version, raised by a command | Chosen. An old replica cannot decode that command and stops |
+
+The leader asks all peers at once and discards incomplete polls, so an answer from before a downgrade does not count. The check
+for commands that need a later version is in the batcher as well as the state machine: a rejection after the commit would be too
+late for a replica that cannot decode the command. A snapshot's manifest carries the rules version in its envelope, because
+release 0.2 would otherwise load a newer snapshot and drop the fields that it does not know.
+
+## The golden log
+The earlier check was a checksum over `toString` of commands, events and snapshots, so any new record component changed it. The
+golden log holds encoded entries with their rejections and public events. Version 1 has 30 seeds of random commands, applied by
+commit b2cd698, with 24 event types; it takes 680 kB. Added JSON fields are allowed.
+
+## The digest
+| Option | Result |
+| --- | --- |
+| Hash the encoded snapshot | Not built. Equal states have different encodings when one replica loaded a version 1 snapshot and another replayed |
+| The leader logs its digest, and a follower that differs stops | Not built. A wrong leader stops both correct followers, and again at each replay |
+| Replicas compare digests of selected fields; one stops if a majority agrees on another | Chosen. It changes no stored format |
+
+The digest includes the event count and the last build id, so a divergence in a field that it omits shows once it has an effect.
+A restarted replica serves its wrong state until the next comparison: 32 s on a busy queue, and until the next entry on an idle one.
