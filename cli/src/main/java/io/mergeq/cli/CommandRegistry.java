@@ -17,6 +17,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("connect", "cluster.ConnectCommand");
         CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
         CLASS_NAMES.put("worker", "node.WorkerCommand");
+        CLASS_NAMES.put("job", "node.JobCommand");
         CLASS_NAMES.put("backup", "cluster.BackupCommand");
         CLASS_NAMES.put("restore", "cluster.RestoreCommand");
 

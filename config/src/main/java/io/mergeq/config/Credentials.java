@@ -38,7 +38,8 @@ public record Credentials(
     }
 
     public boolean isRevoked(WorkerCredential credential) {
-        return credential.issuedAtMs() <= revocationTimesMs.get().getOrDefault(credential.subject(), Long.MIN_VALUE);
+        return credential.issuedAtMs()
+                <= revocationTimesMs.get().getOrDefault(credential.getHolderName(), Long.MIN_VALUE);
     }
 
     public Optional<User> findUser(String token) {

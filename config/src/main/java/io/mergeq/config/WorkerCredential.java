@@ -34,7 +34,7 @@ public record WorkerCredential(Kind kind, String subject, long issuedAtMs) {
         AGENT,
         /** Lets one CI job claim the session {@code subject}. */
         TICKET,
-        /** Uses the session {@code subject}, which its holder has claimed. */
+        /** Uses the one session that its holder has claimed. */
         JOB,
         /** Opens and uses any session. */
         SHARED
@@ -57,6 +57,21 @@ public record WorkerCredential(Kind kind, String subject, long issuedAtMs) {
         return workerName + SESSION_SEPARATOR + UUID.randomUUID();
     }
 
+    /** Returns the credential of this agent's job for {@code sessionId}. It is revoked together with this one. */
+    public WorkerCredential createJobCredential(String sessionId) {
+        return new WorkerCredential(Kind.JOB, subject + SESSION_SEPARATOR + sessionId, issuedAtMs);
+    }
+
+    /** Returns the {@code sessionId} of {@link #createJobCredential}. */
+    public String getJobSessionId() {
+        return subject.substring(subject.indexOf(SESSION_SEPARATOR) + 1);
+    }
+
+    /** Returns the name under which this credential is revoked. */
+    String getHolderName() {
+        return subject.split(SESSION_SEPARATOR, 2)[0];
+    }
+
     public Token createToken(Token peerToken) {
         String statement = "mq_1%s.%s.%s"
                 .formatted(
@@ -76,7 +91,7 @@ public record WorkerCredential(Kind kind, String subject, long issuedAtMs) {
     public boolean ownsSession(String sessionId) {
         return switch (kind) {
             case WORKER -> sessionId.startsWith(subject + SESSION_SEPARATOR);
-            case JOB -> sessionId.equals(subject);
+            case JOB -> sessionId.equals(getJobSessionId());
             case SHARED -> true;
             case AGENT, TICKET -> false;
         };

@@ -5,11 +5,14 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.http.HttpServer;
+import io.mergeq.coordinator.jobs.JobClaimEndpoint;
+import io.mergeq.coordinator.jobs.JobScheduler;
 import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
 import io.mergeq.coordinator.landing.LandingCheck;
@@ -48,11 +51,17 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private CoordinatorNode() {}
 
-    /** Starts a coordinator, and returns without waiting for its peers. */
+    /** Starts a coordinator without a launcher. */
     public static CoordinatorNode start(CoordinatorConfig config) throws IOException {
+        return start(config, Optional.empty());
+    }
+
+    /** Starts a coordinator, and returns without waiting for its peers. */
+    public static CoordinatorNode start(CoordinatorConfig config, Optional<LauncherConfig> launcher)
+            throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.openResources(config);
+            node.openResources(config, launcher);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -81,7 +90,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void openResources(CoordinatorConfig config) throws IOException {
+    private void openResources(CoordinatorConfig config, Optional<LauncherConfig> launcher) throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
         addCloseAction(store::close);
@@ -104,6 +113,8 @@ public final class CoordinatorNode implements AutoCloseable {
         transport.addPeerService(new PeerEndpoint(loop, controller.getPeerService()));
         WorkerAuthenticator workers = new WorkerAuthenticator(config.credentials(), transport);
         workers.addService(new WorkerEndpoint(loop, controller.getWorkerGateway(), config.credentials()));
+        workers.addService(new JobClaimEndpoint(config.credentials(), controller.getQueueService()));
+        addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService())::close);
         BuildLogReader logs =
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
         transport.start();

@@ -39,13 +39,8 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
 
     GrpcCoordinatorTransport(EventLoop loop, WorkerConfig config) {
         this.loop = loop;
-        this.channelFactory = new ChannelFactory(
-                config.clusterId(),
-                config.token().value(),
-                config.tls().map(ClientTls::trustedCertificate).orElse(null));
-        this.addresses = config.coordinators().stream()
-                .map(address -> new RpcAddress(address.host(), address.port()))
-                .toList();
+        this.channelFactory = createChannelFactory(config);
+        this.addresses = listAddresses(config);
     }
 
     @Override
@@ -60,8 +55,23 @@ final class GrpcCoordinatorTransport implements CoordinatorTransport, Closeable 
     }
 
     /** Returns a new channel to each coordinator, which connects on its first call. The caller shuts them down. */
-    List<ManagedChannel> createChannels() {
-        return addresses.stream().map(channelFactory::createChannel).toList();
+    static List<ManagedChannel> createChannels(WorkerConfig config) {
+        return listAddresses(config).stream()
+                .map(createChannelFactory(config)::createChannel)
+                .toList();
+    }
+
+    private static ChannelFactory createChannelFactory(WorkerConfig config) {
+        return new ChannelFactory(
+                config.clusterId(),
+                config.token().value(),
+                config.tls().map(ClientTls::trustedCertificate).orElse(null));
+    }
+
+    private static List<RpcAddress> listAddresses(WorkerConfig config) {
+        return config.coordinators().stream()
+                .map(address -> new RpcAddress(address.host(), address.port()))
+                .toList();
     }
 
     /** Closes the open stream. The event loop must have stopped. */

@@ -25,6 +25,7 @@ public final class Worker {
     private final CompletableFuture<Void> shutdown = new CompletableFuture<>();
     private @Nullable Session session;
     private boolean shuttingDown;
+    private boolean replacesSessions = true;
 
     public Worker(String name, int slotCount, WorkerEnvironment environment) {
         this.name = name;
@@ -44,6 +45,12 @@ public final class Worker {
         session = createSession();
         connection.openNextStream();
         environment.loop().scheduleTask(HEARTBEAT_INTERVAL_MS, this::handleHeartbeatTimer);
+    }
+
+    /** Starts the worker of a CI job, which shuts down when its only session ends. */
+    void startSingleSession() {
+        replacesSessions = false;
+        start(List.of());
     }
 
     /** Aborts the builds and closes the session. */
@@ -95,7 +102,7 @@ public final class Worker {
 
     private void handleSessionEnd() {
         unclosedSessions.add(Objects.requireNonNull(session).getId());
-        session = shuttingDown ? null : createSession();
+        session = replacesSessions && !shuttingDown ? createSession() : null;
         sendHeartbeat();
     }
 }

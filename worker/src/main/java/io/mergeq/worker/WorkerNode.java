@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.core.ledger.SessionId;
 import io.mergeq.git.Git;
 import io.mergeq.git.PushAccessCheck;
 import io.mergeq.loop.ThreadEventLoop;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One running worker: its logic on an event loop thread, its gRPC stream and its data directory. */
 public final class WorkerNode implements AutoCloseable {
@@ -26,10 +28,13 @@ public final class WorkerNode implements AutoCloseable {
     private final GrpcCoordinatorTransport transport;
     private final Worker worker;
     private final Closer executorResources = Closer.create();
+    private final CompletableFuture<Void> jobLimitReached = new CompletableFuture<>();
 
-    private WorkerNode(WorkerConfig config, SessionFile sessionFile) throws IOException {
+    private WorkerNode(WorkerConfig config, Supplier<SessionId> sessionIds, Optional<JobLimits> jobLimits)
+            throws IOException {
         this.activityLog = new ActivityLog(config.dataDirectory(), Clock.systemUTC(), loop);
         this.transport = new GrpcCoordinatorTransport(loop, config);
+        BuildExecutor executor = createExecutor(config);
         this.worker = new Worker(
                 config.name(),
                 config.slots(),
@@ -37,16 +42,19 @@ public final class WorkerNode implements AutoCloseable {
                         loop,
                         new Random(),
                         transport,
-                        createExecutor(config),
+                        jobLimits.isPresent()
+                                ? new JobExecutor(loop, executor, jobLimits.get(), this::endJob)
+                                : executor,
                         activityLog,
-                        sessionFile::createSessionId));
+                        sessionIds));
     }
 
     private BuildExecutor createExecutor(WorkerConfig config) throws IOException {
         if (config.build().isEmpty()) {
             return new SimulatedExecutor(loop);
         }
-        LogUploader uploader = executorResources.register(new LogUploader(transport.createChannels()));
+        LogUploader uploader =
+                executorResources.register(new LogUploader(GrpcCoordinatorTransport.createChannels(config)));
         return executorResources.register(
                 new CommandBuildExecutor(loop, config.build().get(), config.dataDirectory(), config.slots(), uploader));
     }
@@ -59,7 +67,7 @@ public final class WorkerNode implements AutoCloseable {
         Files.createDirectories(config.dataDirectory());
         refusePushCredential(config);
         SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
-        WorkerNode node = new WorkerNode(config, sessionFile);
+        WorkerNode node = new WorkerNode(config, sessionFile::createSessionId, Optional.empty());
         node.loop.execute(() -> {
             node.activityLog.recordWorkerStart(config.name(), config.slots());
             node.worker.start(sessionFile.findPreviousSession().stream().toList());
@@ -67,9 +75,22 @@ public final class WorkerNode implements AutoCloseable {
         return node;
     }
 
-    /** Returns a future that completes when the node is closed, or fails with the error that stopped it. */
+    /** Starts the worker of a CI job, with a configuration from {@link JobClaimClient}. */
+    public static WorkerNode startJob(WorkerConfig config, JobLimits limits) throws IOException {
+        refusePushCredential(config);
+        WorkerNode node =
+                new WorkerNode(config, () -> JobClaimClient.getSessionId(config.token()), Optional.of(limits));
+        node.loop.execute(() -> {
+            node.activityLog.recordWorkerStart(config.name(), config.slots());
+            node.worker.startSingleSession();
+        });
+        return node;
+    }
+
+    /** Returns a future that completes when the node is closed or its job ends, or fails with the error that stopped it. */
     public CompletableFuture<Void> getTermination() {
-        return loop.getTermination();
+        return CompletableFuture.anyOf(loop.getTermination(), worker.getShutdown(), jobLimitReached)
+                .thenRun(() -> {});
     }
 
     /** Aborts the builds, waits up to 3 s for the cluster to close the session, and releases all resources. */
@@ -97,5 +118,10 @@ public final class WorkerNode implements AutoCloseable {
             throw new ConfigException("this worker can push to " + Git.redactCredentials(url.get())
                     + "; give build.repository_url and the worker's account only a read-only token or deploy key");
         }
+    }
+
+    private void endJob() {
+        worker.requestShutdown();
+        jobLimitReached.complete(null);
     }
 }

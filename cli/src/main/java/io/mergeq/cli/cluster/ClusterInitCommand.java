@@ -67,6 +67,7 @@ final class ClusterInitCommand implements Callable<Integer> {
                         ExitStatus.USAGE_ERROR, "--data-dir " + root + " already contains a cluster");
             }
             directory.writeCluster(definition.withTls(directory.root()), workerSlots);
+            options.copyLauncherFile(directory);
         }
         List<NodeFiles> nodes = new ArrayList<>();
         for (Peer peer : definition.peers()) {

@@ -5,7 +5,11 @@ import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.LauncherConfig;
+import io.mergeq.config.PrivateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -44,13 +48,30 @@ final class ClusterOptions {
                     + ", but free ports for 'up --data-dir'.")
     Optional<Integer> basePort = Optional.empty();
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "A launcher's settings, to run builds in the jobs of a CI system.")
+    Optional<Path> launcherFile = Optional.empty();
+
     ClusterDefinition createDefinition(List<String> hosts, int firstPort, int defaultBudget) throws IOException {
+        launcherFile.ifPresent(LauncherConfig::load);
         try {
             return repository.addRepository(
                     ClusterDefinition.create(hosts, firstPort, budget.orElse(defaultBudget), policy));
         } catch (IllegalArgumentException e) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR, "--base-port " + firstPort + " is too high: " + e.getMessage(), e);
+        }
+    }
+
+    /** Gives each coordinator in {@code directory} a copy of the launcher's settings, if there are any. */
+    void copyLauncherFile(ClusterDirectory directory) throws IOException {
+        if (launcherFile.isPresent()) {
+            for (Path nodeDirectory : directory.listNodeDirectories(NodeRole.COORDINATOR)) {
+                PrivateFiles.replaceFile(
+                        nodeDirectory.resolve(LauncherConfig.FILE_NAME), Files.readString(launcherFile.get()));
+            }
         }
     }
 

@@ -43,7 +43,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             names = "--workers",
             paramLabel = "N",
             description = "Worker processes; their slots cover the budget. Default: " + DEFAULT_WORKER_COUNT + ", but "
-                    + DEFAULT_REPOSITORY_WORKER_COUNT + " with --repository.")
+                    + DEFAULT_REPOSITORY_WORKER_COUNT + " with --repository and 0 with --launcher.")
     private Optional<Integer> workerCount = Optional.empty();
 
     @Override
@@ -97,7 +97,9 @@ final class ClusterUpCommand implements Callable<Integer> {
         for (int port = basePort; port < basePort + portCount; port++) {
             ClusterStarter.requireFreePort(port, "choose another --base-port");
         }
+        int defaultWorkerCount = hasRepository ? DEFAULT_REPOSITORY_WORKER_COUNT : DEFAULT_WORKER_COUNT;
         directory.writeLocalCluster(
-                definition, workerCount.orElse(hasRepository ? DEFAULT_REPOSITORY_WORKER_COUNT : DEFAULT_WORKER_COUNT));
+                definition, workerCount.orElse(options.launcherFile.isPresent() ? 0 : defaultWorkerCount));
+        options.copyLauncherFile(directory);
     }
 }

@@ -4,6 +4,7 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.planner.Policy;
@@ -25,6 +26,12 @@ record StoredSettingsCheck(LocalCluster cluster, Path root) {
                 "--base-port",
                 options.basePort,
                 stored.peers().get(0).httpAddress().port());
+        Path coordinatorFile = NodeRole.COORDINATOR.getConfigFile(
+                cluster.listNodes(NodeRole.COORDINATOR).get(0).directory());
+        requireStoredSetting(
+                "--launcher",
+                options.launcherFile.map(LauncherConfig::load),
+                LauncherConfig.findForCoordinator(coordinatorFile));
         RepositoryOptions flags = options.repository;
         Optional<RepositoryConfig> repository = stored.repository();
         requireStoredSetting("--repository", flags.url, repository.map(RepositoryConfig::url));

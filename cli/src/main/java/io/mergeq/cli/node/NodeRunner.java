@@ -50,7 +50,12 @@ public final class NodeRunner {
 
     /** Runs a node until it fails, its owner process ends or the JVM shuts down, and returns the exit status. */
     int runNode(Path lockedDirectory, NodeStarter starter) throws IOException {
-        try (ProcessLock unused = ProcessLock.acquire(lockedDirectory)) {
+        return runNode(ProcessLock.acquire(lockedDirectory), starter);
+    }
+
+    /** Runs a node whose data directory the caller has locked, and then releases {@code lock}. */
+    int runNode(ProcessLock lock, NodeStarter starter) throws IOException {
+        try (lock) {
             if (logFile != null) {
                 LoggingConfigurator.redirectToFile(logFile);
             }

@@ -33,20 +33,26 @@ public final class ProcessLock implements AutoCloseable {
     }
 
     static ProcessLock acquire(Path dataDirectory) throws IOException {
+        return tryAcquire(dataDirectory)
+                .orElseThrow(() -> new CommandException(
+                        ExitStatus.USAGE_ERROR,
+                        "data directory " + dataDirectory
+                                + " is in use by another process; choose another with --data-dir"));
+    }
+
+    /** Returns nothing if another process holds the lock. */
+    static Optional<ProcessLock> tryAcquire(Path dataDirectory) throws IOException {
         PrivateFiles.createDirectories(dataDirectory);
         FileChannel channel =
                 FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock(OWNER_OFFSET, 1, false) == null) {
             channel.close();
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    "data directory " + dataDirectory
-                            + " is in use by another process; choose another with --data-dir");
+            return Optional.empty();
         }
         channel.truncate(0)
                 .write(ByteBuffer.wrap((ProcessHandle.current().pid() + "\n").getBytes(StandardCharsets.UTF_8)));
         channel.lock(PID_WRITTEN_OFFSET, 1, false);
-        return new ProcessLock(channel);
+        return Optional.of(new ProcessLock(channel));
     }
 
     /** Returns the process that runs on {@code dataDirectory}. That process itself must not call this method. */

@@ -47,7 +47,9 @@ record QueueRoutes(QueueService service) {
                 queue.getControlVersion(),
                 runningCount,
                 ledger.getChargedBuilds().size() - runningCount,
-                sessions.size(),
+                (int) sessions.stream()
+                        .filter(session -> !session.isUnclaimed())
+                        .count(),
                 queue.getAttribution().getQuarantines().size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
                 queue.getLandingPause(),
@@ -60,6 +62,7 @@ record QueueRoutes(QueueService service) {
         SlotLedger ledger = queue.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
         return ledger.getSessions().stream()
+                .filter(session -> !session.isUnclaimed())
                 .map(session -> new ClusterStatus.WorkerStatus(
                         session.workerName(),
                         session.slotCount(),

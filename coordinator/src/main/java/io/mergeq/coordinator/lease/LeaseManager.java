@@ -143,6 +143,9 @@ public final class LeaseManager {
     private void checkSilentSessions() {
         for (Map.Entry<SessionId, Long> entry : renewalTicks.entrySet()) {
             SessionId id = entry.getKey();
+            if (getSession(id).isUnclaimed()) {
+                entry.setValue(tickCount);
+            }
             // The renewal may have arrived just before the tick that followed it.
             long silenceMs = (tickCount - entry.getValue() - 1) * TICK_MS;
             long leaseAgeMs = Math.max(silenceMs, suspectedDurationMs.applyAsLong(getSession(id)));

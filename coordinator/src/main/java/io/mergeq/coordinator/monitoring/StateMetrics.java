@@ -63,7 +63,9 @@ final class StateMetrics {
         addSeries(
                 "mergeq.workers",
                 "Open worker sessions",
-                queue -> queue.getLedger().getSessions().size());
+                queue -> queue.getLedger().getSessions().stream()
+                        .filter(session -> !session.isUnclaimed())
+                        .count());
         addSeries(
                 "mergeq.workers.suspected",
                 "Sessions that stopped renewing their leases",

@@ -1,0 +1,124 @@
+package io.mergeq.coordinator.jobs;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.LauncherConfig;
+import io.mergeq.config.WorkerCredential;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.ledger.JobClaim;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.replication.ReplicationStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** While this coordinator leads, keeps the right number of job sessions open, and launches their jobs. */
+public final class JobScheduler implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JobScheduler.class);
+    private static final long STEP_INTERVAL_MS = 200;
+
+    /** Without a launcher, steps only close the sessions that an earlier configuration left. */
+    private static final long CLEANUP_INTERVAL_MS = 10_000;
+
+    private final ThreadFactory threadFactory = new ThreadFactoryBuilder()
+            .setNameFormat("mergeq-jobs-%d")
+            .setDaemon(true)
+            .build();
+    private final ScheduledExecutorService stepThread = Executors.newSingleThreadScheduledExecutor(threadFactory);
+    private final ExecutorService launchThreads = Executors.newCachedThreadPool(threadFactory);
+    private final QueueService service;
+    private final long leaseMs;
+    private final int maxJobCount;
+    private final Optional<LaunchTracker> tracker;
+
+    private JobScheduler(CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service) {
+        this.service = service;
+        this.leaseMs = config.timings().leaseDuration().toMillis();
+        this.maxJobCount = launcher.map(LauncherConfig::maxJobCount).orElse(0);
+        this.tracker = launcher.map(settings -> new LaunchTracker(
+                settings,
+                Launcher.create(settings.request()),
+                session -> new WorkerCredential(WorkerCredential.Kind.TICKET, session.value(), 0)
+                        .createToken(config.credentials().peerToken()),
+                launchThreads,
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+    }
+
+    public static JobScheduler start(
+            CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service) {
+        JobScheduler scheduler = new JobScheduler(config, launcher, service);
+        long intervalMs = launcher.isPresent() ? STEP_INTERVAL_MS : CLEANUP_INTERVAL_MS;
+        Future<?> unused = scheduler.stepThread.scheduleWithFixedDelay(
+                scheduler::runStep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        return scheduler;
+    }
+
+    @Override
+    public void close() {
+        stepThread.shutdownNow();
+        launchThreads.shutdownNow();
+    }
+
+    private void runStep() {
+        try {
+            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER) {
+                JobSessions sessions = service.readState(JobSessions::readQueue).join();
+                tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
+                int missingCount = Math.min(sessions.maxCount(), maxJobCount)
+                        - sessions.workerNames().size();
+                openSessions(sessions, Math.max(0, missingCount));
+                closeSessions(sessions, Math.max(0, -missingCount));
+            }
+        } catch (RuntimeException e) {
+            if (!(e.getCause() instanceof ServiceUnavailableException) && !stepThread.isShutdown()) {
+                LOGGER.error("A step of the job scheduler failed", e);
+            }
+        }
+    }
+
+    private void openSessions(JobSessions sessions, int count) {
+        long nowMs = System.currentTimeMillis();
+        executeCommands(IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> "job-" + number)
+                .filter(name -> !sessions.workerNames().contains(name))
+                .limit(count)
+                .<Command>map(name -> new Command.OpenSession(SessionId.forJob(nowMs, name), name, 1, leaseMs))
+                .toList());
+    }
+
+    /** Claims each session first, because a job may have claimed it since it was read. Idle sessions go first. */
+    private void closeSessions(JobSessions sessions, int count) {
+        List<SessionId> surplus = Stream.concat(
+                        Lists.reverse(sessions.idleSessions()).stream(),
+                        Lists.reverse(sessions.waitingBuilds()).stream().map(JobSessions.WaitingBuild::session))
+                .limit(count)
+                .toList();
+        JobClaim claim = new JobClaim(UUID.randomUUID().toString(), null);
+        List<Optional<Rejection>> rejections =
+                executeCommands(Lists.transform(surplus, id -> new Command.ClaimSession(id, claim)));
+        executeCommands(IntStream.range(0, surplus.size())
+                .filter(index -> rejections.get(index).isEmpty())
+                .<Command>mapToObj(index -> new Command.CloseSession(surplus.get(index), 0L))
+                .toList());
+    }
+
+    private List<Optional<Rejection>> executeCommands(List<Command> commands) {
+        return commands.isEmpty()
+                ? List.of()
+                : service.executeCommands(commands).join();
+    }
+}

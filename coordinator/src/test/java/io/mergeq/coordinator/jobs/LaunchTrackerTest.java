@@ -1,0 +1,93 @@
+package io.mergeq.coordinator.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.LauncherConfig;
+import io.mergeq.config.Token;
+import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LaunchTrackerTest {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private final List<String> tickets = new ArrayList<>();
+    private long nowMs;
+    private boolean failing;
+    private final LaunchTracker tracker = new LaunchTracker(
+            new LauncherConfig(new LauncherConfig.ShellCommand("true"), 10, 2, START_TIMEOUT),
+            (ticket, build) -> {
+                tickets.add(ticket.value());
+                if (failing) {
+                    throw new IOException("the CI system is down");
+                }
+            },
+            session -> new Token(session.value()),
+            Runnable::run,
+            () -> nowMs);
+
+    @Test
+    void launchesOncePerSessionWithinTheRateLimit() {
+        JobSessions.WaitingBuild[] builds = {
+            createBuild("a", 1, false), createBuild("b", 2, false), createBuild("c", 3, false)
+        };
+
+        runStep(0, builds);
+        runStep(59_999, builds);
+        assertThat(tickets).containsExactly("a", "b");
+        runStep(60_000, builds);
+        assertThat(tickets).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void releasesCancelledBuildAndKeepsItsQueuedJobForTheNext() {
+        runStep(0, createBuild("a", 1, false));
+
+        assertThat(runStep(1, createBuild("a", 1, true)))
+                .containsExactly(new Command.FinishBuild(
+                        new BuildId(1), new SessionId("a"), BuildReport.of(BuildResult.CANCELLED)));
+        tracker.launchJobs(new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of()));
+        runStep(2, createBuild("a", 2, false));
+        assertThat(tickets).containsExactly("a");
+    }
+
+    @Test
+    void preemptsBuildWhoseJobNeverStartsAndLaunchesAgain() {
+        runStep(0, createBuild("a", 1, false));
+
+        assertThat(runStep(START_TIMEOUT.toMillis() - 1, createBuild("a", 1, false)))
+                .isEmpty();
+        assertThat(runStep(START_TIMEOUT.toMillis(), createBuild("a", 1, false)))
+                .containsExactly(new Command.PreemptBuild(new BuildId(1)));
+        runStep(START_TIMEOUT.toMillis() + 1, createBuild("a", 2, false));
+        assertThat(tickets).containsExactly("a", "a");
+    }
+
+    @Test
+    void repeatsFailedLaunchAfterABackoff() {
+        failing = true;
+
+        runStep(0, createBuild("a", 1, false));
+        runStep(999, createBuild("a", 1, false));
+        assertThat(tickets).containsExactly("a");
+        runStep(1_000, createBuild("a", 1, false));
+        assertThat(tickets).containsExactly("a", "a");
+    }
+
+    private List<Command> runStep(long timeMs, JobSessions.WaitingBuild... builds) {
+        nowMs = timeMs;
+        return tracker.launchJobs(new JobSessions(builds.length, Set.of(), List.of(), List.of(builds)));
+    }
+
+    private static JobSessions.WaitingBuild createBuild(String session, long id, boolean cancelling) {
+        return new JobSessions.WaitingBuild(new SessionId(session), new BuildId(id), cancelling);
+    }
+}

@@ -1,0 +1,39 @@
+package io.mergeq.worker;
+
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.loop.EventLoop;
+import java.util.function.Consumer;
+
+/** Passes the builds of a CI job, one at a time, to another executor, and reports when the job reaches a limit. */
+final class JobExecutor implements BuildExecutor {
+    /** The first build is already waiting, so only the connection can delay it. */
+    private static final long MIN_FIRST_BUILD_TIMEOUT_MS = 10_000;
+
+    private final EventLoop loop;
+    private final BuildExecutor delegate;
+    private final long idleTimeoutMs;
+    private final long lastStartAtMs;
+    private final Runnable onLimitReached;
+    private EventLoop.Timer idleTimer = () -> {};
+
+    JobExecutor(EventLoop loop, BuildExecutor delegate, JobLimits limits, Runnable onLimitReached) {
+        this.loop = loop;
+        this.delegate = delegate;
+        this.idleTimeoutMs = limits.idleTimeout().toMillis();
+        this.lastStartAtMs = loop.getNowMs() + limits.maxAge().toMillis();
+        this.onLimitReached = onLimitReached;
+        loop.execute(() ->
+                idleTimer = loop.scheduleTask(Math.max(idleTimeoutMs, MIN_FIRST_BUILD_TIMEOUT_MS), onLimitReached));
+    }
+
+    @Override
+    public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
+        idleTimer.cancel();
+        return delegate.startBuild(request, deadlineMs, report -> {
+            idleTimer = loop.scheduleTask(
+                    Math.max(0, Math.min(idleTimeoutMs, lastStartAtMs - loop.getNowMs())), onLimitReached);
+            onStopped.accept(report);
+        });
+    }
+}
