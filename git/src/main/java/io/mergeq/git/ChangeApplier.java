@@ -46,7 +46,9 @@ public final class ChangeApplier {
     public ApplyResult applyChanges(String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS)
             throws GitException {
         mirror.fetchCommits(listRequiredCommits(mainlineCommit, changes));
-        return applyFetchedChanges(mainlineCommit, changes, commitTimeS);
+        ApplyResult result = applyFetchedChanges(mainlineCommit, changes, commitTimeS);
+        mirror.recordCompleteCommits(result.tip());
+        return result;
     }
 
     /** Returns the commits that {@link #applyFetchedChanges} needs in the mirror. */

@@ -35,6 +35,7 @@ public final class Mirror {
     private final MirrorRepair repair;
     private final RepairScheduler scheduler;
     private final StallDetector stallDetector;
+    private final CompleteCommits completeCommits;
     private final CloneRefs cloneRefs = new CloneRefs(this);
     private final SubmoduleMirrors submodules;
     private final ReentrantLock mainlineLock = new ReentrantLock(true);
@@ -45,6 +46,7 @@ public final class Mirror {
         this.uncheckedGit = new Git(directory).withVariable("GIT_DIR", ".");
         this.repair = new MirrorRepair(files, uncheckedGit);
         this.scheduler = new RepairScheduler(repair);
+        this.completeCommits = new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration());
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
     }
@@ -126,15 +128,23 @@ public final class Mirror {
     public String fetchMainline() throws GitException {
         return runWithMainlineLock(() -> {
             fetchWithMainline(List.of()).requireSuccess();
-            return getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
+            String tip = getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
+            completeCommits.addCommits(List.of(tip));
+            return tip;
         });
+    }
+
+    /** Records that {@code commit} was pushed to the default branch, so that the next fetch need not verify it. */
+    public void recordMainline(String commit) throws GitException {
+        runWithMainlineLock(() -> containsCommits(List.of(commit))
+                && uncheckedGit.runUnchecked("", List.of("update-ref", MAINLINE_REF, commit)).exitStatus() == 0);
     }
 
     /** Fetches {@code commits} with their history, unless all of it is present. */
     public void fetchCommits(Collection<String> commits) throws GitException {
         repairIfDamaged();
         // Git downloads a requested commit again unless a ref reaches it, so complete ones are not requested.
-        Set<String> absentCommits = findAbsentCommits(commits);
+        Set<String> absentCommits = findAbsentCommits(completeCommits.findUnknownCommits(commits));
         if (!absentCommits.isEmpty()) {
             runWithMainlineLock(() -> fetchMissingCommits(absentCommits));
         }
@@ -171,8 +181,12 @@ public final class Mirror {
     public boolean containsCommits(Collection<String> commits) throws GitException {
         List<String> arguments =
                 List.of("rev-list", "--objects", "--quiet", "--stdin", "--not", "--glob=" + MAINLINE_REF + "*");
-        return commits.isEmpty()
-                || uncheckedGit.runUnchecked(joinLines(commits), arguments).exitStatus() == 0;
+        Set<String> unknownCommits = completeCommits.findUnknownCommits(commits);
+        if (!unknownCommits.isEmpty() && uncheckedGit.runUnchecked(joinLines(unknownCommits), arguments).exitStatus() != 0) {
+            return false;
+        }
+        completeCommits.addCommits(unknownCommits);
+        return true;
     }
 
     /** Returns whether {@code ancestor} is {@code descendant} or one of its ancestors. Both must be present. */
@@ -186,6 +200,11 @@ public final class Mirror {
 
     String readTreeId(String commit) throws GitException {
         return getGit().runCommand("rev-parse", "--verify", commit + "^{tree}").getFirstLine();
+    }
+
+    /** Records that {@code commits} were just fetched, or created from fetched commits. */
+    public void recordCompleteCommits(String... commits) {
+        completeCommits.addCommits(List.of(commits));
     }
 
     ObjectFiles getObjectFiles() {
@@ -221,6 +240,7 @@ public final class Mirror {
             fetch = fetchWithMainline(missingCommits);
         }
         fetch.requireSuccess();
+        completeCommits.addCommits(commits);
         return true;
     }
 

@@ -1,5 +1,6 @@
 package io.mergeq.git;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -19,6 +20,7 @@ final class RepairScheduler {
     private static final int CHECK_INTERVAL_FACTOR = 10;
 
     private final MirrorRepair repair;
+    private final AtomicInteger reportCount = new AtomicInteger();
     private volatile boolean checkRequested;
     private volatile long nextCheckNs = System.nanoTime();
     private CompletableFuture<Void> check = CompletableFuture.allOf();
@@ -29,8 +31,7 @@ final class RepairScheduler {
     }
 
     void detectDamage(GitResult result) {
-        if (DamageMessages.reportsDamage(result)) {
-            checkRequested = true;
+        if (DamageMessages.reportsDamage(result)) { requestCheck();
         }
     }
 
@@ -40,9 +41,18 @@ final class RepairScheduler {
      */
     void rejectErrors(GitResult result) throws GitException {
         if (DamageMessages.reportsError(result)) {
-            checkRequested = true;
+            requestCheck();
             throw result.toException();
         }
+    }
+
+    int getReportCount() {
+        return reportCount.get();
+    }
+
+    private void requestCheck() {
+        reportCount.incrementAndGet();
+        checkRequested = true;
     }
 
     /** Starts a requested check, and waits until the latest check has ended or has run for {@link #MAX_WAIT_S}. */

@@ -55,7 +55,11 @@ final class GitLandingRepository implements LandingRepository {
 
     @Override
     public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
-        return pusher.finishIntent(intent, changes);
+        IntentOutcome outcome = pusher.finishIntent(intent, changes);
+        if (outcome.kind() == IntentOutcome.Kind.LANDED) {
+            mirror.recordMainline(intent.getTipCommit());
+        }
+        return outcome;
     }
 
     @Override

@@ -76,6 +76,7 @@ final class BranchFetcher {
             if (!fields[1].equals("commit")) {
                 throw new InvalidBranchException(name, "does not name a commit");
             }
+            mirror.recordCompleteCommits(fields[0], fields[2]);
             return new Tips(fields[0], fields[2]);
         } finally {
             releaseRefIndex(index);
