@@ -35,6 +35,7 @@ public final class Mirror {
     private final MirrorRepair repair;
     private final RepairScheduler scheduler;
     private final StallDetector stallDetector;
+    private final MirrorMaintenance maintenance;
     private final CompleteCommits completeCommits;
     private final CloneRefs cloneRefs = new CloneRefs(this);
     private final SubmoduleMirrors submodules;
@@ -47,6 +48,7 @@ public final class Mirror {
         this.repair = new MirrorRepair(files, uncheckedGit);
         this.scheduler = new RepairScheduler(repair);
         this.completeCommits = new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration());
+        this.maintenance = new MirrorMaintenance(addDamageDetection(uncheckedGit), files, directory);
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
     }
@@ -157,7 +159,7 @@ public final class Mirror {
 
     /** Fetches {@code refspecs}, concurrently with other fetches. No other thread may use their destination refs. */
     public GitResult fetchRefs(List<String> refspecs) throws GitException {
-        return runBetweenRepairs(() -> runFetch(getRemoteGit(), refspecs, "--no-auto-maintenance"));
+        return runBetweenRepairs(() -> runFetch(getRemoteGit(), refspecs));
     }
 
     /** Fetches all refs that {@code patterns} match, and deletes those that the remote no longer has. */
@@ -165,7 +167,7 @@ public final class Mirror {
         runBetweenRepairs(() -> runFetch(
                         getRemoteGit().withTimeout(CLONE_TIMEOUT),
                         List.of(patterns),
-                        "--no-auto-maintenance",
+                        
                         "--prune"))
                 .requireSuccess();
     }
@@ -252,10 +254,11 @@ public final class Mirror {
         // git otherwise writes only in a garbage collection, each search for a merge base parses commits.
         return getGit().runCommand("for-each-ref", MAINLINE_REF).output().isEmpty()
                 ? runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep", "--write-commit-graph")
-                : runFetch(getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs, "--auto-maintenance");
+                : runFetch(getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs);
     }
 
     private GitResult runFetch(Git git, List<String> refspecs, String... options) throws GitException {
+        maintenance.requestRun();
         for (String refspec : refspecs) {
             if (refspec.contains(":")) {
                 files.deleteRefLock(refspec.substring(refspec.indexOf(':') + 1));

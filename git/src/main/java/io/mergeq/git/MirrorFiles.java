@@ -35,11 +35,11 @@ final class MirrorFiles {
             logAllRefUpdates = false
             fsync = pack,derived-metadata
             [gc]
-            auto = 6700
+            auto = 0
             cruftPacks = true
             pruneExpire = 2.weeks.ago
             [maintenance]
-            auto = true
+            auto = false
             [fetch]
             prune = false
             recurseSubmodules = no

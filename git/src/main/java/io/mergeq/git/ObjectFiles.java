@@ -10,6 +10,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.FileSystemException;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -34,9 +35,18 @@ record ObjectFiles(Path directory) {
         try (OutputStream stream = new DeflaterOutputStream(Files.newOutputStream(temporaryFile))) {
             stream.write(object);
         }
-        Path subdirectory = Files.createDirectories(directory.resolve(id.substring(0, 2)));
-        Files.move(temporaryFile, subdirectory.resolve(id.substring(2)), StandardCopyOption.ATOMIC_MOVE);
-        return id;
+        for (int attempt = 1; ; attempt++) {
+            try {
+                Path subdirectory = Files.createDirectories(directory.resolve(id.substring(0, 2)));
+                Files.move(temporaryFile, subdirectory.resolve(id.substring(2)), StandardCopyOption.ATOMIC_MOVE);
+                return id;
+            } catch (FileSystemException e) {
+                // A concurrent repack deletes each empty subdirectory once.
+                if (attempt == 2) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Returns whether {@code file} is a loose object whose content does not hash to its name. */

@@ -112,7 +112,7 @@ public final class BranchService implements AutoCloseable {
             if (eventSequence == maintainedEventSequence) {
                 return;
             }
-            // On a follower, this is the only regular fetch that lets git collect garbage.
+            
             String mainlineCommit = mirror.fetchMainline();
             if (!warmedUp) {
                 warmedUp = true;
