@@ -3,7 +3,9 @@ package io.mergeq.core;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.Verdict;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts a branch, supersedes its earlier change and records a merge failure, all in one transition. */
@@ -18,6 +20,19 @@ final class BranchSubmissionManager {
         this.verdicts = verdicts;
     }
 
+    SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
+        SubmissionLog.Entry lastEntry = new SubmissionLog().getLastEntry();
+        return new SubmissionLog.Read(
+                lastEntry,
+                lastEntry.sharesLog(knownEntry)
+                        ? null
+                        : List.copyOf(state.getPendingSubmissions().values()),
+                state.nextSequence,
+                state.getMainline().getCommit(),
+                state.timeMs,
+                state.rulesVersion);
+    }
+
     void submitBranch(BranchSubmission branch) throws CommandRejectedException {
         Submission submission = branch.submission();
         ChangeId id = submission.spec().id();
@@ -29,6 +44,9 @@ final class BranchSubmissionManager {
         PendingChange superseded = findSupersededChange(branch);
         // This is the last step that can reject the command, and the first that mutates the state.
         submissions.submitChange(submission);
+        if (state.rulesVersion >= RulesVersion.V2) {
+            state.mainline.analysisConflicts.invalidateAnalyses(branch.conflictKeys(), state.nextSequence);
+        }
         if (superseded != null) {
             verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
         }
@@ -38,9 +56,12 @@ final class BranchSubmissionManager {
     }
 
     private void requireCurrentAnalysis(BranchSubmission branch) throws CommandRejectedException {
-        if (branch.expectedSequence() != state.nextSequence
-                || !branch.expectedMainlineCommit().equals(state.getMainline().getCommit())
-                || state.timeMs >= branch.expiresAtMs()) {
+        boolean unchanged = branch.expectedSequence() == state.nextSequence
+                && branch.expectedMainlineCommit().equals(state.getMainline().getCommit());
+        // If the superseded change has landed, its commits are no longer part of the new one.
+        boolean unaffected = state.mainline.analysisConflicts.isAnalysisValid(branch)
+                && (branch.supersedes() == null || state.findUndecidedChange(branch.supersedes()) != null);
+        if (!(unchanged || unaffected) || state.timeMs >= branch.expiresAtMs()) {
             throw new CommandRejectedException(
                     Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of the branch");
         }

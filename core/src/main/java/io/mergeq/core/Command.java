@@ -50,6 +50,11 @@ public sealed interface Command {
     /** Accepts a branch of the repository, unless its analysis is stale. */
     record SubmitBranch(BranchSubmission branch) implements Command {
         @Override
+        public int getMinRulesVersion() {
+            return branch.conflictKeys().isEmpty() ? RulesVersion.V1 : RulesVersion.V2;
+        }
+
+        @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }

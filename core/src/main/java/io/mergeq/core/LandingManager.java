@@ -158,6 +158,9 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
                     Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of " + update.commit());
         }
         mainline.commit = update.commit();
+        if (state.rulesVersion >= RulesVersion.V2) {
+            mainline.analysisConflicts.invalidateAnalyses(List.of(), state.nextSequence + 1);
+        }
         state.events.add(new MainlineEvent.MainlineUpdated(update));
         update.landedChanges().forEach(member -> landChange(member, command.landsWithoutBuild()));
         checker.recordDirectPush(update.targets());

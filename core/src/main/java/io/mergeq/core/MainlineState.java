@@ -34,6 +34,8 @@ final class MainlineState implements MainlineView {
     /** The sequence of the first change that was accepted after the oldest unverified push. */
     long firstCandidateFixSequence;
 
+    final AnalysisConflicts analysisConflicts = new AnalysisConflicts();
+
     @Nullable
     String commit;
 
@@ -112,7 +114,8 @@ final class MainlineState implements MainlineView {
                 pushedTargets.toList(),
                 modifiedTargets.toList(),
                 failedCheckCount,
-                firstCandidateFixSequence);
+                firstCandidateFixSequence,
+                Map.copyOf(analysisConflicts.minSequences));
     }
 
     /** Restores all but {@link #heldChanges} and {@link #check}, which are stored with the other changes and builds. */
@@ -127,5 +130,6 @@ final class MainlineState implements MainlineView {
         modifiedTargets.addAll(snapshot.modifiedTargets());
         failedCheckCount = snapshot.failedCheckCount();
         firstCandidateFixSequence = snapshot.firstCandidateFixSequence();
+        analysisConflicts.minSequences.putAll(snapshot.minAnalysisSequences());
     }
 }

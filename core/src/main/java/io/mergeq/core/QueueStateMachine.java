@@ -5,6 +5,7 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,6 +68,11 @@ public final class QueueStateMachine implements SubmissionView {
 
     public QueueView getView() {
         return state;
+    }
+
+    @Override
+    public SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
+        return branches.readSubmissionLog(knownEntry);
     }
 
     @Override

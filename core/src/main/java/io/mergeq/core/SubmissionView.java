@@ -3,6 +3,7 @@ package io.mergeq.core;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ public interface SubmissionView {
     Submission findSubmission(ChangeId id);
 
     UndecidedChanges getUndecidedChanges();
+
+    /** Takes constant time if {@code knownEntry} comes from an earlier call. */
+    SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry);
 
     /** Returns the requests of the running builds of change {@code id}. Each is created when the stream reaches it. */
     Stream<BuildRequest> streamBuildRequests(ChangeId id);

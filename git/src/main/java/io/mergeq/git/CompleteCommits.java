@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+
 /**
  * The commits whose objects were recently all in a mirror. Git's test for that walks a whole tree, which costs more than
  * the rest of a landing. Thread-safe.
@@ -18,7 +19,10 @@ final class CompleteCommits {
     private static final Duration MAX_AGE = Duration.ofMinutes(30);
 
     private final IntSupplier damageCount;
-    private final Cache<String, Integer> damageCountsByCommit = CacheBuilder.newBuilder().maximumSize(MAX_COMMIT_COUNT).expireAfterWrite(MAX_AGE).build();
+    private final Cache<String, Integer> damageCountsByCommit = CacheBuilder.newBuilder()
+            .maximumSize(MAX_COMMIT_COUNT)
+            .expireAfterWrite(MAX_AGE)
+            .build();
 
     /** Each increase of {@code damageCount} invalidates all entries. */
     CompleteCommits(IntSupplier damageCount) {
@@ -31,6 +35,8 @@ final class CompleteCommits {
 
     Set<String> findUnknownCommits(Collection<String> commits) {
         Integer currentCount = damageCount.getAsInt();
-        return commits.stream().filter(commit -> !currentCount.equals(damageCountsByCommit.getIfPresent(commit))).collect(Collectors.toSet());
+        return commits.stream()
+                .filter(commit -> !currentCount.equals(damageCountsByCommit.getIfPresent(commit)))
+                .collect(Collectors.toSet());
     }
 }

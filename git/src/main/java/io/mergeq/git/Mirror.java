@@ -130,7 +130,8 @@ public final class Mirror {
     public String fetchMainline() throws GitException {
         return runWithMainlineLock(() -> {
             fetchWithMainline(List.of()).requireSuccess();
-            String tip = getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
+            String tip =
+                    getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
             completeCommits.addCommits(List.of(tip));
             return tip;
         });
@@ -139,7 +140,10 @@ public final class Mirror {
     /** Records that {@code commit} was pushed to the default branch, so that the next fetch need not verify it. */
     public void recordMainline(String commit) throws GitException {
         runWithMainlineLock(() -> containsCommits(List.of(commit))
-                && uncheckedGit.runUnchecked("", List.of("update-ref", MAINLINE_REF, commit)).exitStatus() == 0);
+                && uncheckedGit
+                                .runUnchecked("", List.of("update-ref", MAINLINE_REF, commit))
+                                .exitStatus()
+                        == 0);
     }
 
     /** Fetches {@code commits} with their history, unless all of it is present. */
@@ -164,11 +168,7 @@ public final class Mirror {
 
     /** Fetches all refs that {@code patterns} match, and deletes those that the remote no longer has. */
     void mirrorRefs(String... patterns) throws GitException {
-        runBetweenRepairs(() -> runFetch(
-                        getRemoteGit().withTimeout(CLONE_TIMEOUT),
-                        List.of(patterns),
-                        
-                        "--prune"))
+        runBetweenRepairs(() -> runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), List.of(patterns), "--prune"))
                 .requireSuccess();
     }
 
@@ -184,7 +184,11 @@ public final class Mirror {
         List<String> arguments =
                 List.of("rev-list", "--objects", "--quiet", "--stdin", "--not", "--glob=" + MAINLINE_REF + "*");
         Set<String> unknownCommits = completeCommits.findUnknownCommits(commits);
-        if (!unknownCommits.isEmpty() && uncheckedGit.runUnchecked(joinLines(unknownCommits), arguments).exitStatus() != 0) {
+        if (!unknownCommits.isEmpty()
+                && uncheckedGit
+                                .runUnchecked(joinLines(unknownCommits), arguments)
+                                .exitStatus()
+                        != 0) {
             return false;
         }
         completeCommits.addCommits(unknownCommits);

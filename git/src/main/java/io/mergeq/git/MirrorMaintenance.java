@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Bounds the disk use of a mirror, in the background. Most new objects belong to trial merges, which no ref reaches. Git's
  * automatic collection leaves those loose and then gives up, so this packs them instead, as small deltas of one another. It
@@ -44,13 +44,17 @@ final class MirrorMaintenance {
     synchronized void requestRun() {
         if (run.isDone() && System.nanoTime() - runStartNs >= REPACK_INTERVAL.toNanos()) {
             runStartNs = System.nanoTime();
-            run = CompletableFuture.runAsync(() -> {
-                try {
-                    runMaintenance(Instant.now());
-                } catch (IOException e) {
-                    LOGGER.warn("The maintenance of the git mirror failed and will be repeated: {}", e.getMessage());
-                }
-            }, GitProcess.THREADS);
+            run = CompletableFuture.runAsync(
+                    () -> {
+                        try {
+                            runMaintenance(Instant.now());
+                        } catch (IOException e) {
+                            LOGGER.warn(
+                                    "The maintenance of the git mirror failed and will be repeated: {}",
+                                    e.getMessage());
+                        }
+                    },
+                    GitProcess.THREADS);
         }
     }
 

@@ -1,10 +1,10 @@
 package io.mergeq.git;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,8 @@ final class RepairScheduler {
     }
 
     void detectDamage(GitResult result) {
-        if (DamageMessages.reportsDamage(result)) { requestCheck();
+        if (DamageMessages.reportsDamage(result)) {
+            requestCheck();
         }
     }
 

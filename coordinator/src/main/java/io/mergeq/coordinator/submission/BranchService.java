@@ -112,7 +112,8 @@ public final class BranchService implements AutoCloseable {
             if (eventSequence == maintainedEventSequence) {
                 return;
             }
-            
+
+            submitter.updateIndex();
             String mainlineCommit = mirror.fetchMainline();
             if (!warmedUp) {
                 warmedUp = true;

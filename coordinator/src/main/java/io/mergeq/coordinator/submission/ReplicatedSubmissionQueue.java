@@ -3,12 +3,12 @@ package io.mergeq.coordinator.submission;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.Command;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.SubmissionView;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
@@ -46,8 +46,9 @@ record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueu
     }
 
     @Override
-    public int readRulesVersion() {
-        return service.readState(QueueView::getRulesVersion).join();
+    public SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
+        return service.readSubmissions(view -> view.readSubmissionLog(knownEntry))
+                .join();
     }
 
     @Override

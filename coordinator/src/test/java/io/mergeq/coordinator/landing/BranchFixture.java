@@ -7,6 +7,7 @@ import io.mergeq.core.Rejection;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.submission.BranchRequest;
@@ -87,8 +88,8 @@ final class BranchFixture implements SubmissionQueue {
     }
 
     @Override
-    public int readRulesVersion() {
-        return queue.getView().getRulesVersion();
+    public SubmissionLog.Read readSubmissionLog(SubmissionLog.Entry knownEntry) {
+        return queue.machine.readSubmissionLog(knownEntry);
     }
 
     @Override

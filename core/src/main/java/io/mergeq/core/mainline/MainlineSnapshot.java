@@ -1,6 +1,7 @@
 package io.mergeq.core.mainline;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of what the queue knows about the git remote. {@code MainlineState} documents the fields. */
@@ -15,4 +16,5 @@ public record MainlineSnapshot(
         List<String> pushedTargets,
         List<String> modifiedTargets,
         int failedCheckCount,
-        long firstCandidateFixSequence) {}
+        long firstCandidateFixSequence,
+        Map<Integer, Long> minAnalysisSequences) {}

@@ -1,5 +1,6 @@
 package io.mergeq.core.queue;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param supersedes the change to cancel in the same transition
  * @param administrator whether the submitter may supersede another user's change
  * @param failure the verdict, if the change cannot be applied to the mainline
+ * @param conflictKeys if not empty, the analysis survives landings, and later submissions that have only other keys
  */
 public record BranchSubmission(
         Submission submission,
@@ -20,4 +22,5 @@ public record BranchSubmission(
         long expiresAtMs,
         @Nullable ChangeId supersedes,
         boolean administrator,
-        Verdict.@Nullable Failed failure) {}
+        Verdict.@Nullable Failed failure,
+        List<Integer> conflictKeys) {}

@@ -53,12 +53,13 @@ public record AcceptedBranch(ChangeSpec spec, GitChange change, Analysis analysi
     public static Map<ChangeId, TargetImpact> indexImpacts(Collection<AcceptedBranch> branches) {
         Map<ChangeId, TargetImpact> impacts = new LinkedHashMap<>();
         for (AcceptedBranch branch : branches) {
-            impacts.put(
-                    branch.getId(),
-                    new TargetImpact(
-                            branch.spec.targets(), branch.analysis.allTargetsReason(), branch.analysis.graphEdit()));
+            impacts.put(branch.getId(), branch.getImpact());
         }
         return impacts;
+    }
+
+    TargetImpact getImpact() {
+        return new TargetImpact(spec.targets(), analysis.allTargetsReason(), analysis.graphEdit());
     }
 
     public ChangeId getId() {

@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
@@ -8,8 +9,8 @@ import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.TargetImpact;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A branch that is ready to be accepted. It has either a {@code failure}, or a {@code diff}. */
@@ -30,10 +31,10 @@ record AnalyzedBranch(
     }
 
     /** Returns the change to accept after {@code earlierChanges}, the changes that the fetched mainline lacks. */
-    AcceptedBranch createChange(Collection<AcceptedBranch> earlierChanges, int maxTargetCount) {
+    AcceptedBranch createChange(Iterable<Map.Entry<ChangeId, TargetImpact>> earlierChanges, int maxTargetCount) {
         TargetImpact impact = diff == null
                 ? TargetImpact.forAllTargets("it failed before target analysis", GraphEdit.NONE)
-                : diff.computeImpact(AcceptedBranch.indexImpacts(earlierChanges), maxTargetCount);
+                : diff.computeImpact(earlierChanges, maxTargetCount);
         String reason = impact.reason();
         if (reason == null
                 && stack.ancestors().stream()

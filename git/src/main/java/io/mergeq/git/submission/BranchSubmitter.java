@@ -1,14 +1,12 @@
 package io.mergeq.git.submission;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.UndecidedChanges;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
@@ -23,19 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 
 /**
  * Turns branches into changes, on any coordinator. It is thread-safe, and blocks on git and on the queue.
- *
- * <p>Concurrency control is optimistic. The state machine refuses a submission if a change was accepted or the mainline
- * moved after the queue was read. Usually only the in-memory computation of targets is then repeated. The git work starts
- * again after a direct push, or if the branch now relates differently to the accepted changes.
  */
 public final class BranchSubmitter {
     private static final int MAX_ANALYSES = 5;
-    private static final int MAX_COMMANDS_PER_ANALYSIS = 200;
+
     private static final int MAX_MAINLINE_POLLS = 600;
     private static final Duration MAINLINE_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MIN_PIN_LIFETIME = Duration.ofMinutes(10);
@@ -53,8 +45,8 @@ public final class BranchSubmitter {
     private final long pinLifetimeMs;
     private final Clock clock;
 
-    /** Keeps the submissions of this coordinator from invalidating one another. */
-    private final ReentrantLock commitLock = new ReentrantLock(true);
+    private final PendingBranches pending;
+    private final BranchCommitter committer;
 
     private volatile boolean mirrorCloned;
 
@@ -69,6 +61,8 @@ public final class BranchSubmitter {
         this.mirror = mirror;
         this.targets = targets;
         this.queue = queue;
+        this.pending = new PendingBranches(queue);
+        this.committer = new BranchCommitter(queue, pending, maxTargetCount);
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
@@ -103,12 +97,12 @@ public final class BranchSubmitter {
      * @throws IOException if the repository is unavailable; the request may be repeated
      */
     public SubmissionResult submitBranch(BranchRequest request) throws IOException, InvalidBranchException {
-        if (request.pullRequest() != null && queue.readRulesVersion() < RulesVersion.V2) {
+        if (request.pullRequest() != null && updateIndex().rulesVersion() < RulesVersion.V2) {
             throw new IOException("pull requests can be submitted once every coordinator is upgraded");
         }
         for (int count = 0; count < MAX_ANALYSES; count++) {
-            UndecidedChanges state = awaitRecordedMainline();
-            Optional<Submission> existing = findSubmission(request.id(), state);
+            SubmissionLog.Read state = awaitRecordedMainline();
+            Optional<Submission> existing = findSubmission(request.id());
             if (existing.isPresent()) {
                 return answerRetry(request, existing.get());
             }
@@ -141,29 +135,32 @@ public final class BranchSubmitter {
         return new SubmissionResult.Rejected(new Rejection(Rejection.Reason.CONFLICTING_CONTENT, message));
     }
 
+    /** Applies the queue's latest edits to this coordinator's index, which frees them, and returns its state. */
+    public SubmissionLog.Read updateIndex() {
+        return pending.readQueue(PendingBranches.View::getState);
+    }
+
     /** Reads the queue. A new cluster has no mainline until the leader has cloned the remote. */
-    private UndecidedChanges awaitRecordedMainline() throws IOException {
-        UndecidedChanges state = queue.readUndecidedChanges();
+    private SubmissionLog.Read awaitRecordedMainline() throws IOException {
+        SubmissionLog.Read state = updateIndex();
         if (state.mainlineCommit() == null) {
             // This clone takes about as long as the leader's, and names the cause if the remote is unavailable.
             mirror.fetchMainline();
         }
         for (int count = 0; state.mainlineCommit() == null && count < MAX_MAINLINE_POLLS; count++) {
             Uninterruptibles.sleepUninterruptibly(MAINLINE_POLL_INTERVAL);
-            state = queue.readUndecidedChanges();
+            state = updateIndex();
         }
         return state;
     }
 
-    private Optional<Submission> findSubmission(ChangeId id, UndecidedChanges state) {
-        return state.submissions().stream()
-                .filter(submission -> submission.spec().id().equals(id))
-                .findFirst()
+    private Optional<Submission> findSubmission(ChangeId id) {
+        return pending.readQueue(view -> view.findSubmission(id))
                 .or(() -> Optional.ofNullable(queue.findFinalChange(id)).map(FinalChange::toSubmission));
     }
 
     /** Returns empty if the analysis must be repeated. The fetch follows the read of {@code state}, so it is no older. */
-    private Optional<SubmissionResult> analyzeAndCommit(BranchRequest request, UndecidedChanges state)
+    private Optional<SubmissionResult> analyzeAndCommit(BranchRequest request, SubmissionLog.Read state)
             throws IOException {
         String queueMainline = requireMainline(state);
         if (!mirrorCloned) {
@@ -172,6 +169,7 @@ public final class BranchSubmitter {
             mirrorCloned = true;
         }
         atomicPushes.requireSupport();
+        Optional<ChangeId> previousId = pending.readQueue(view -> view.findChangeOfBranch(request.ref()));
         FetchedBranch branch = reader.readBranch(request.ref(), fetcher.fetchTips(request.ref()));
         if (request.expectedCommit() != null
                 && !request.expectedCommit().equals(branch.tip().id())) {
@@ -183,10 +181,14 @@ public final class BranchSubmitter {
         }
         LandedChanges landed = new LandedChanges(reader, queue, branch, queueMainline);
         BranchStack stack =
-                BranchStack.computeStack(branch, AcceptedBranch.fromSubmissions(state.submissions()), landed);
+                BranchStack.computeStack(branch, pending.readQueue(view -> view.findRelatedChanges(branch)), landed);
         AcceptedBranch previous = stack.previous();
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
+        }
+        if (previous != null && !previousId.equals(Optional.of(previous.getId()))) {
+            // That change was accepted during the fetch, so its commit may be the newer one.
+            return Optional.empty();
         }
         mirror.fetchCommits(stack.ancestors().stream()
                 .map(ancestor -> ancestor.change().commit())
@@ -195,7 +197,7 @@ public final class BranchSubmitter {
                 && mainlineIds.containsId(branch.mainlineCommit(), request.id())
                 && analyzer.canMerge(request.id(), branch, stack, landed.getFetchedIds())) {
             // A concurrent attempt of this request may have landed since state was read.
-            return findSubmission(request.id(), queue.readUndecidedChanges()).isPresent()
+            return findSubmission(request.id()).isPresent()
                     ? Optional.empty()
                     : Optional.of(rejectContent("a change with id " + request.id()
                             + " is already on the mainline; submit branch " + request.ref() + " with a new id"));
@@ -203,54 +205,10 @@ public final class BranchSubmitter {
         // The queue's time does not advance while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
         AnalyzedBranch analyzed = analyzer.analyzeBranch(request, branch, stack, landed.getFetchedIds(), expiresAtMs);
-        commitLock.lock();
-        try {
-            return commitChange(request, analyzed, landed, expiresAtMs);
-        } finally {
-            commitLock.unlock();
-        }
+        return committer.commitChange(analyzed, landed, expiresAtMs);
     }
 
-    private Optional<SubmissionResult> commitChange(
-            BranchRequest request, AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) throws IOException {
-        for (int count = 0; count < MAX_COMMANDS_PER_ANALYSIS; count++) {
-            UndecidedChanges state = queue.readUndecidedChanges();
-            List<AcceptedBranch> pending = AcceptedBranch.fromSubmissions(state.submissions());
-            if (state.timeMs() >= expiresAtMs
-                    || !landed.advanceMainline(requireMainline(state))
-                    || !analyzed.stack().isEquivalent(BranchStack.computeStack(analyzed.branch(), pending, landed))) {
-                break;
-            }
-            ChangeId previousId = analyzed.stack().findPreviousId();
-            AcceptedBranch change = analyzed.createChange(
-                    Stream.concat(pending.stream(), landed.getLaterChanges().stream())
-                            .filter(other -> !other.getId().equals(previousId))
-                            .toList(),
-                    maxTargetCount);
-            Submission submission = new Submission(
-                    change.spec(),
-                    change.toPayload(queue.readRulesVersion()),
-                    request.submitter(),
-                    request.computeDigest());
-            Optional<Rejection> rejection = queue.executeCommand(new Command.SubmitBranch(new BranchSubmission(
-                    submission,
-                    state.nextSequence(),
-                    requireMainline(state),
-                    expiresAtMs,
-                    previousId,
-                    request.administrator(),
-                    analyzed.failure())));
-            if (rejection.isEmpty()) {
-                return Optional.of(new SubmissionResult.Accepted(request.id()));
-            }
-            if (rejection.get().reason() != Rejection.Reason.STALE_ANALYSIS) {
-                return Optional.of(new SubmissionResult.Rejected(rejection.get()));
-            }
-        }
-        return Optional.empty();
-    }
-
-    private static String requireMainline(UndecidedChanges state) throws IOException {
+    private static String requireMainline(SubmissionLog.Read state) throws IOException {
         if (state.mainlineCommit() == null) {
             throw new IOException("the leader has not cloned it yet");
         }

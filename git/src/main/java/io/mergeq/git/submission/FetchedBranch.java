@@ -3,6 +3,7 @@ package io.mergeq.git.submission;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A branch and the mainline, as one fetch found them.
@@ -11,6 +12,11 @@ import java.util.stream.Collectors;
  */
 record FetchedBranch(String name, Commit tip, String mainlineCommit, List<String> mergeBases, List<Commit> commits) {
     record Commit(String id, List<String> parents, String author, String authorTime, String subject) {}
+
+    /** Returns its name and its commits. Only a change that has one of these affects its stack. */
+    List<String> listKeys() {
+        return Stream.concat(Stream.of(name), commits.stream().map(Commit::id)).toList();
+    }
 
     Set<String> collectCommitIds() {
         return commits.stream().map(Commit::id).collect(Collectors.toSet());

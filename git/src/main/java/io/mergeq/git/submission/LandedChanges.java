@@ -105,7 +105,10 @@ final class LandedChanges {
         for (String commit = mainline; !commit.equals(fetchedMainline); ) {
             Optional<LandingIntent> intent = queue.findIntent(commit);
             if (intent.isEmpty() || commit.equals(mainlineBeforeFetch)) {
-                return false;
+                // The fetch may have seen a push that the queue has not recorded yet.
+                return queue.findIntent(fetchedMainline)
+                        .filter(open -> open.baseCommit().equals(mainline))
+                        .isPresent();
             }
             laterIds.addAll(0, intent.get().getChanges());
             commit = intent.get().baseCommit();

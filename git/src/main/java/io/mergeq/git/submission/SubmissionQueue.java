@@ -5,6 +5,7 @@ import io.mergeq.core.Rejection;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ public interface SubmissionQueue {
     /** Reads linearizably. */
     UndecidedChanges readUndecidedChanges();
 
-    /** Finds any change that was final at the latest {@link #readUndecidedChanges}. */
+    /** Finds any change that was final at the latest read. */
     @Nullable
     FinalChange findFinalChange(ChangeId id);
 
@@ -25,7 +26,8 @@ public interface SubmissionQueue {
     /** Finds a recent intent that ends with {@code tipCommit}. It may miss one that precedes the latest direct push. */
     Optional<LandingIntent> findIntent(String tipCommit);
 
-    int readRulesVersion();
+    /** Reads linearizably, in constant time if {@code knownEntry} comes from an earlier call. */
+    SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry);
 
     Optional<Rejection> executeCommand(Command command);
 }

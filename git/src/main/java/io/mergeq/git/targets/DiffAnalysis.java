@@ -1,10 +1,11 @@
 package io.mergeq.git.targets;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ModifiedPaths;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +68,11 @@ public final class DiffAnalysis {
      * conflict exists only through such an edge, the result includes one target that the pending change edits.
      */
     public TargetImpact computeImpact(Map<ChangeId, TargetImpact> pendingImpacts, int maxTargetCount) {
+        return computeImpact(pendingImpacts.entrySet(), maxTargetCount);
+    }
+
+    /** Like {@link #computeImpact(Map, int)}, for a view of several maps. */
+    public TargetImpact computeImpact(Iterable<Map.Entry<ChangeId, TargetImpact>> pendingImpacts, int maxTargetCount) {
         if (failure != null) {
             return TargetImpact.forAllTargets("target analysis failed: " + failure, GraphEdit.UNKNOWN);
         }
@@ -77,10 +83,11 @@ public final class DiffAnalysis {
         }
         return findUnknownImpact(pendingImpacts)
                 .map(this::createGlobalImpact)
-                .orElseGet(() -> computeKnownImpact(pendingImpacts.values(), maxTargetCount));
+                .orElseGet(() ->
+                        computeKnownImpact(Iterables.transform(pendingImpacts, Map.Entry::getValue), maxTargetCount));
     }
 
-    private Optional<String> findUnknownImpact(Map<ChangeId, TargetImpact> pendingImpacts) {
+    private Optional<String> findUnknownImpact(Iterable<Map.Entry<ChangeId, TargetImpact>> pendingImpacts) {
         if (before.isEmpty() || after.isEmpty()) {
             return Optional.of((before.isEmpty() ? "the mainline has no " : "it deletes ") + sourceName);
         }
@@ -91,14 +98,14 @@ public final class DiffAnalysis {
                                 || after.findOwners(path).isEmpty()))
                 .findFirst()
                 .map(path -> "no target in " + sourceName + " has the path '" + path + "'")
-                .or(() -> pendingImpacts.entrySet().stream()
+                .or(() -> Streams.stream(pendingImpacts)
                         .filter(entry -> entry.getValue().edit().unknown())
                         .findFirst()
                         .map(entry -> "the target graph of pending change " + entry.getKey() + " is unknown"));
     }
 
-    private TargetImpact computeKnownImpact(Collection<TargetImpact> pendingImpacts, int maxTargetCount) {
-        TargetGraph pendingInputs = new TargetGraph(pendingImpacts.stream()
+    private TargetImpact computeKnownImpact(Iterable<TargetImpact> pendingImpacts, int maxTargetCount) {
+        TargetGraph pendingInputs = new TargetGraph(Streams.stream(pendingImpacts)
                 .flatMap(impact -> impact.edit().newInputs().stream())
                 .toList());
         GraphUnion union = new GraphUnion(Stream.concat(

@@ -93,8 +93,9 @@ class BranchSubmissionTest {
     }
 
     @Test
-    void storesTextPayloadUnderRulesVersion1() throws IOException {
-        queue.rulesVersion = RulesVersion.V1;
+    void storesTextPayloadUnderRulesVersion1(@TempDir Path directory) throws IOException {
+        TestQueue queue = new TestQueue(directory, RulesVersion.V1);
+        TestRemote remote = queue.remote;
         AcceptedBranch branch = queue.submitNewBranch("a", "main", Map.of("a", "1"));
 
         String expected = """
@@ -110,6 +111,22 @@ class BranchSubmissionTest {
         assertThat(queue.readUndecidedChanges().submissions().get(0).payload())
                 .isEqualTo(new Payload("git/1", expected, List.of()));
         assertThat(queue.landChange("a")).containsExactly("a");
+    }
+
+    @Test
+    void findsParentAfterSnapshotReplacedQueue() throws IOException {
+        queue.submitNewBranch("a", "main", Map.of("a", "1"));
+        remote.createBranch("parent", Map.of("parent", "1"));
+        queue.interleavedActions.add(() -> {
+            queue.createSubmitter("other").submitBranch(TestQueue.createRequest("parent", "parent"));
+            queue.restoreFromSnapshot();
+            return null;
+        });
+
+        assertThat(queue.submitNewBranch("child", "parent", Map.of("child", "1"))
+                        .spec()
+                        .parent())
+                .isEqualTo(new ChangeId("parent"));
     }
 
     @Test

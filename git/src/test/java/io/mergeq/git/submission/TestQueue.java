@@ -19,6 +19,7 @@ import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ApplyResult;
@@ -54,16 +55,20 @@ final class TestQueue implements SubmissionQueue {
     final Deque<Callable<?>> interleavedActions = new ConcurrentLinkedDeque<>();
 
     volatile long timeMs;
-    volatile int rulesVersion = RulesVersion.LATEST;
 
     private final Path directory;
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    private final QueueStateMachine machine = new QueueStateMachine(history);
+    private QueueStateMachine machine;
     private final List<ChangeId> finalIds = new ArrayList<>();
     private final Map<String, LandingIntent> intentsByTip = new ConcurrentHashMap<>();
 
     TestQueue(Path directory) throws IOException {
+        this(directory, RulesVersion.LATEST);
+    }
+
+    TestQueue(Path directory, int rulesVersion) throws IOException {
         this(directory, new TestRemote(directory));
+        machine = new QueueStateMachine(history, rulesVersion);
         observeMainline(List.of());
     }
 
@@ -71,6 +76,7 @@ final class TestQueue implements SubmissionQueue {
     TestQueue(Path directory, TestRemote remote) throws IOException {
         this.directory = directory;
         this.remote = remote;
+        machine = new QueueStateMachine(history);
         mirror = Mirror.open(directory.resolve("leader"), remote.getUrl());
         submitter = createSubmitter("follower");
     }
@@ -195,8 +201,12 @@ final class TestQueue implements SubmissionQueue {
     }
 
     @Override
-    public int readRulesVersion() {
-        return rulesVersion;
+    public synchronized SubmissionLog.Read readSubmissionLog(SubmissionLog.Entry knownEntry) {
+        return machine.readSubmissionLog(knownEntry);
+    }
+
+    synchronized void restoreFromSnapshot() {
+        machine = QueueStateMachine.restoreSnapshot(machine.createSnapshot(), history);
     }
 
     @Override
@@ -215,6 +225,7 @@ final class TestQueue implements SubmissionQueue {
                 finalIds.add(resolved.outcome().spec().id());
             }
         }
+
         return Optional.ofNullable(transition.rejection());
     }
 }

@@ -3,6 +3,7 @@ package io.mergeq.protocol.storage;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
+import java.util.List;
 
 /** Converts a {@link BranchSubmission} to and from its stored form. */
 final class BranchSubmissionCodec {
@@ -14,6 +15,7 @@ final class BranchSubmissionCodec {
                 .setExpectedSequence(branch.expectedSequence())
                 .setExpectedMainlineCommit(branch.expectedMainlineCommit())
                 .setExpiresAtMs(branch.expiresAtMs())
+                .addAllConflictKeys(branch.conflictKeys())
                 .setAdministrator(branch.administrator());
         if (branch.supersedes() != null) {
             message.setSupersedes(branch.supersedes().value());
@@ -32,6 +34,7 @@ final class BranchSubmissionCodec {
                 message.getExpiresAtMs(),
                 message.hasSupersedes() ? new ChangeId(message.getSupersedes()) : null,
                 message.getAdministrator(),
-                message.hasFailure() ? (Verdict.Failed) FinalChangeCodec.decodeVerdict(message.getFailure()) : null);
+                message.hasFailure() ? (Verdict.Failed) FinalChangeCodec.decodeVerdict(message.getFailure()) : null,
+                List.copyOf(message.getConflictKeysList()));
     }
 }

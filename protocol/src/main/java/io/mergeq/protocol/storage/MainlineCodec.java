@@ -8,8 +8,10 @@ import io.mergeq.core.mainline.MainlineSnapshot;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** Converts the values that mainline commands, events and snapshots share to and from Protobuf messages. */
 final class MainlineCodec {
@@ -79,7 +81,8 @@ final class MainlineCodec {
                 .addAllPushedTargets(snapshot.pushedTargets())
                 .addAllModifiedTargets(snapshot.modifiedTargets())
                 .setFailedCheckCount(snapshot.failedCheckCount())
-                .setFirstCandidateFixSequence(snapshot.firstCandidateFixSequence());
+                .setFirstCandidateFixSequence(snapshot.firstCandidateFixSequence())
+                .putAllMinAnalysisSequences(new TreeMap<>(snapshot.minAnalysisSequences()));
         Optional.ofNullable(snapshot.commit()).ifPresent(message::setCommit);
         Optional.ofNullable(snapshot.intent()).map(MainlineCodec::encodeIntent).ifPresent(message::setIntent);
         Optional.ofNullable(snapshot.breakage())
@@ -111,7 +114,8 @@ final class MainlineCodec {
                 List.copyOf(message.getPushedTargetsList()),
                 List.copyOf(message.getModifiedTargetsList()),
                 message.getFailedCheckCount(),
-                message.getFirstCandidateFixSequence());
+                message.getFirstCandidateFixSequence(),
+                Map.copyOf(message.getMinAnalysisSequencesMap()));
     }
 
     private static List<MainlineProto.LandingIntent.Member> encodeMembers(List<LandingIntent.Member> members) {

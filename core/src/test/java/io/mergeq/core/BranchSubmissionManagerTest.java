@@ -1,0 +1,59 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BranchSubmissionManagerTest {
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+
+    @BeforeEach
+    void acceptFirstChange() {
+        moveMainline(null, "first");
+        assertThat(submitBranch("a", 0, 1)).isTrue();
+    }
+
+    @Test
+    void onlySubmissionWithSameKeyInvalidatesAnalysis() {
+        assertThat(submitBranch("b", 1, 2, 3)).isTrue();
+        assertThat(submitBranch("c", 1, 1, 4)).isTrue();
+        assertThat(submitBranch("d", 1, 5, 3)).isFalse();
+        assertThat(submitBranch("d", 2, 5, 3)).isTrue();
+    }
+
+    @Test
+    void submissionWithoutKeysConflictsWithEveryConcurrentOne() {
+        assertThat(submitBranch("b", 0)).isFalse();
+        assertThat(submitBranch("b", 1)).isTrue();
+        assertThat(submitBranch("c", 1, 2)).isFalse();
+    }
+
+    @Test
+    void directPushInvalidatesEveryAnalysis() {
+        moveMainline("first", "second");
+
+        assertThat(submitBranch("b", 1, 2)).isFalse();
+    }
+
+    private void moveMainline(String oldCommit, String commit) {
+        var update = new MainlineUpdate(oldCommit, commit, false, List.of(), false, List.of(), List.of());
+        machine.applyCommand(
+                0, new MainlineCommand.UpdateMainline(update, machine.getView().getNextSequence()));
+    }
+
+    private boolean submitBranch(String id, long expectedSequence, Integer... keys) {
+        var spec = new ChangeSpec(new ChangeId(id), "ada", "", List.of("x"), 1, null);
+        var submission = new Submission(spec, new Payload("test", "", List.of()), "ada", id);
+        var branch = new BranchSubmission(submission, expectedSequence, "first", 1, null, false, null, List.of(keys));
+        return machine.applyCommand(0, new Command.SubmitBranch(branch)).rejection() == null;
+    }
+}

@@ -1,0 +1,106 @@
+package io.mergeq.git.submission;
+
+import com.google.common.collect.Iterables;
+import io.mergeq.core.Command;
+import io.mergeq.core.Rejection;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.queue.BranchSubmission;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.targets.GraphEdit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Adds analyzed branches to the queue, with optimistic concurrency control. The state machine refuses a branch after a
+ * direct push, or after a concurrent submission that shares its name or a commit or extends the build graph. Usually only
+ * the in-memory computation of targets is then repeated. Thread-safe.
+ */
+final class BranchCommitter {
+    private static final int MAX_COMMANDS_PER_ANALYSIS = 200;
+
+    private final SubmissionQueue queue;
+    private final PendingBranches pending;
+    private final int maxTargetCount;
+
+    /** Keeps the retries of this coordinator from invalidating one another. */
+    private final ReentrantLock retryLock = new ReentrantLock(true);
+
+    BranchCommitter(SubmissionQueue queue, PendingBranches pending, int maxTargetCount) {
+        this.queue = queue;
+        this.pending = pending;
+        this.maxTargetCount = maxTargetCount;
+    }
+
+    /** Returns empty if the branch must be analyzed again. */
+    Optional<SubmissionResult> commitChange(AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) {
+        try {
+            for (int count = 0; count < MAX_COMMANDS_PER_ANALYSIS; count++) {
+                Optional<BranchSubmission> branch =
+                        pending.readQueue(view -> createSubmission(view, analyzed, landed, expiresAtMs));
+                if (branch.isEmpty()) {
+                    break;
+                }
+                Optional<Rejection> rejection = queue.executeCommand(new Command.SubmitBranch(branch.get()));
+                if (rejection.isEmpty()) {
+                    return Optional.of(
+                            new SubmissionResult.Accepted(analyzed.request().id()));
+                }
+                if (rejection.get().reason() != Rejection.Reason.STALE_ANALYSIS) {
+                    return Optional.of(new SubmissionResult.Rejected(rejection.get()));
+                }
+                if (!retryLock.isHeldByCurrentThread()) {
+                    retryLock.lock();
+                }
+            }
+            return Optional.empty();
+        } finally {
+            if (retryLock.isHeldByCurrentThread()) {
+                retryLock.unlock();
+            }
+        }
+    }
+
+    /** Returns empty after a direct push, or if the branch now relates differently to the accepted changes. */
+    private Optional<BranchSubmission> createSubmission(
+            PendingBranches.View view, AnalyzedBranch analyzed, LandedChanges landed, long expiresAtMs) {
+        SubmissionLog.Read state = view.getState();
+        String mainline = Objects.requireNonNull(state.mainlineCommit());
+        FetchedBranch branch = analyzed.branch();
+        if (state.timeMs() >= expiresAtMs
+                || !landed.advanceMainline(mainline)
+                || !analyzed.stack()
+                        .isEquivalent(BranchStack.computeStack(branch, view.findRelatedChanges(branch), landed))) {
+            return Optional.empty();
+        }
+        ChangeId previousId = analyzed.stack().findPreviousId();
+        var earlierChanges = Iterables.concat(
+                view.getImpacts().entrySet(),
+                AcceptedBranch.indexImpacts(landed.getLaterChanges()).entrySet());
+        AcceptedBranch change = analyzed.createChange(
+                Iterables.filter(earlierChanges, entry -> !entry.getKey().equals(previousId)), maxTargetCount);
+        GraphEdit edit = change.analysis().graphEdit();
+        boolean conflictsWithAll = state.rulesVersion() < RulesVersion.V2
+                || edit.unknown()
+                || !edit.newInputs().isEmpty();
+        BranchRequest request = analyzed.request();
+        return Optional.of(new BranchSubmission(
+                new Submission(
+                        change.spec(),
+                        change.toPayload(state.rulesVersion()),
+                        request.submitter(),
+                        request.computeDigest()),
+                state.nextSequence(),
+                mainline,
+                expiresAtMs,
+                previousId,
+                request.administrator(),
+                analyzed.failure(),
+                conflictsWithAll
+                        ? List.of()
+                        : branch.listKeys().stream().map(String::hashCode).toList()));
+    }
+}
