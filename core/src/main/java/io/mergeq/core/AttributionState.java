@@ -92,6 +92,10 @@ final class AttributionState implements AttributionView {
         return nextTimerAtMs;
     }
 
+    void setTimer(long dueAtMs) {
+        nextTimerAtMs = Math.min(nextTimerAtMs, dueAtMs);
+    }
+
     WorkerHealth getHealth(String workerName) {
         return workers.getOrDefault(workerName, WorkerHealth.UNKNOWN);
     }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * @param namedTargets the head's targets that the build names as failed, sorted and distinct
  */
 record BuildFailure(Build build, List<String> namedTargets) {
+    /** The durations of failures with the same cause differ by at most about this factor. */
+    static final int MAX_DURATION_RATIO = 2;
+
     /** Fewer lost builds are usual when workers restart. */
     private static final int MIN_LOST_BUILDS = 3;
 
@@ -33,6 +36,10 @@ record BuildFailure(Build build, List<String> namedTargets) {
 
     /** Returns the failed builds of {@code change} that still count, and its lost builds if there are several. */
     static List<BuildFailure> listFailures(PendingChange change) {
+        // A snapshot does not hold the builds of a final change.
+        if (change.resolved) {
+            return List.of();
+        }
         List<Build> lostBuilds = change.inconclusiveBuilds.stream()
                 .filter(build -> build.getRecord().result() == BuildResult.LOST
                         && build.getRecord().cancelReason() != CancelReason.INVALIDATED)

@@ -81,7 +81,7 @@ final class BuildManager {
                 .filter(filter)
                 .map(BuildFailure::build)
                 .toList();
-        if (head.resolved || failedBuilds.isEmpty()) {
+        if (failedBuilds.isEmpty()) {
             return;
         }
         for (Build build : failedBuilds) {

@@ -47,12 +47,7 @@ final class CheckScheduler {
         this.builds = builds;
     }
 
-    /** Returns the interval at which baseline checks just stay within their limit. */
-    static long getBatchIntervalMs(QueueState state) {
-        return state.attribution.meanPassDurationMs / getCheckLimit(state, Purpose.BASELINE);
-    }
-
-    private static int getCheckLimit(QueueState state, Purpose purpose) {
+    private int getCheckLimit(Purpose purpose) {
         if (purpose == Purpose.PERIODIC) {
             return Math.min(MAX_PERIODIC_CHECKS, state.ledger.getChargedBuilds().size() / BUILDS_PER_PERIODIC_CHECK);
         }
@@ -65,8 +60,8 @@ final class CheckScheduler {
     void fundDueChecks() {
         fundRecoveryCheck();
         fundBaselineCheck();
-        cancelUselessChecks();
         fundPeriodicCheck();
+        cancelUselessChecks();
         attribution.quarantines.values().stream()
                 .filter(fault -> state.isTimerDue(fault.nextCheckAtMs()))
                 .sorted(Comparator.comparingLong(Fault::nextCheckAtMs))
@@ -111,7 +106,7 @@ final class CheckScheduler {
                 .mapToLong(AttributionCheck::fundedAtMs)
                 .max()
                 .orElse(0);
-        if (state.timeMs < previousAtMs + attribution.meanPassDurationMs / getCheckLimit(state, Purpose.PERIODIC)) {
+        if (state.timeMs < previousAtMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.PERIODIC)) {
             return;
         }
         WorkerSession session = findSession(Purpose.PERIODIC, Set.of());
@@ -140,8 +135,9 @@ final class CheckScheduler {
         WorkerSession session = findSession(Purpose.RECOVERY, Set.of(fault.workerName()));
         if (session != null) {
             fundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session);
-            attribution.mainlineFault = fault.withNextCheckAt(
-                    state.timeMs + attribution.meanPassDurationMs / getCheckLimit(state, Purpose.RECOVERY));
+            long nextAtMs = state.timeMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.RECOVERY);
+            attribution.mainlineFault = fault.withNextCheckAt(nextAtMs);
+            attribution.setTimer(nextAtMs);
         }
     }
 
@@ -173,7 +169,7 @@ final class CheckScheduler {
                     targets.toList(),
                     failures.get(0).build().getSpec().head(),
                     session);
-            attribution.nextBaselineAtMs = state.timeMs + getBatchIntervalMs(state);
+            attribution.nextBaselineAtMs = state.timeMs + attribution.getShortIntervalMs();
             attribution.unconfirmedChanges.addAll(attribution.uncheckedChanges);
         }
         attribution.uncheckedChanges.clear();
@@ -200,12 +196,12 @@ final class CheckScheduler {
 
     private boolean hasSlotFor(Purpose purpose) {
         return state.ledger.countUnusedBudget() > 0
-                && streamRunningChecks(purpose).count() < getCheckLimit(state, purpose);
+                && streamRunningChecks(purpose).count() < getCheckLimit(purpose);
     }
 
     private boolean hasSpareCapacity() {
         return 2L * state.ledger.getFreeSlotCount() >= state.ledger.getBudget()
-                && 2 * streamRunningChecks(Purpose.BASELINE).count() < getCheckLimit(state, Purpose.BASELINE);
+                && 2 * streamRunningChecks(Purpose.BASELINE).count() < getCheckLimit(Purpose.BASELINE);
     }
 
     private Stream<AttributionCheck> streamRunningChecks(Purpose purpose) {

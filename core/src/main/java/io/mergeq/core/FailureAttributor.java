@@ -35,7 +35,7 @@ final class FailureAttributor {
 
     /** Learns from the finished {@code build}. {@code isWorkerError} says whether its worker reported it as lost. */
     void recordResult(Build build, boolean isWorkerError) {
-        if (!state.attributesFailures()) {
+        if (state.rulesVersion < RulesVersion.V2) {
             return;
         }
         AttributionCheck check = attribution.runningChecks.remove(build.getId());
@@ -63,8 +63,8 @@ final class FailureAttributor {
     /** Funds the checks and confirming builds that are due, and sets the next timer. It ends every transition. */
     void fundDueBuilds() {
         attribution.nextTimerAtMs = Long.MAX_VALUE;
-        faults.updateFundingPause();
         scheduler.fundDueChecks();
+        faults.updateFundingPause();
         Iterator<ChangeId> ids = attribution.unconfirmedChanges.iterator();
         while (ids.hasNext() && state.ledger.getFreeSlotCount() > 0) {
             PendingChange change = state.findPendingChange(ids.next());
@@ -106,7 +106,7 @@ final class FailureAttributor {
     }
 
     private void scheduleReview(PendingChange change) {
-        if (!change.resolved && !BuildFailure.listFailures(change).isEmpty()) {
+        if (!BuildFailure.listFailures(change).isEmpty()) {
             attribution.uncheckedChanges.add(change.getId());
         }
         if (change.isFailureDeferred()) {

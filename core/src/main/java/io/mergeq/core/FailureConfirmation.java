@@ -79,6 +79,7 @@ final class FailureConfirmation {
     private boolean isIsolatedFailure(Baseline baseline) {
         BuildFailure first = baseline.failure;
         return wasFarmWorking(first)
+                && !isOutlivedByRetry(first)
                 && VerdictRules.streamFailedBuildsWith(change)
                         .map(BuildFailure::of)
                         .anyMatch(second -> !second.equals(first)
@@ -107,16 +108,17 @@ final class FailureConfirmation {
                                 || failures.size() >= FAILURES_WITHOUT_COMMON_SYMPTOM));
     }
 
-    /** A retry also counts if the check was funded slightly later only because checks are batched. */
-    private boolean followsCheck(Build build, Baseline baseline) {
-        long fundedAtMs = build.getSpec().fundedAtMs();
-        Build failedBuild = baseline.failure.build();
-        return build.getId().isAfter(baseline.check.build())
-                || (build.getId().isAfter(failedBuild.getId())
-                        && fundedAtMs
-                                >= failedBuild.getSpec().fundedAtMs()
-                                        + failedBuild.getRecord().getDurationMs()
-                        && fundedAtMs >= baseline.check.fundedAtMs() - 2 * CheckScheduler.getBatchIntervalMs(state));
+    private static boolean followsCheck(Build build, Baseline baseline) {
+        return build.getId().isAfter(baseline.check.build());
+    }
+
+    /** Returns whether a retry has already run much longer than {@code failure}, which may then have been transient. */
+    private boolean isOutlivedByRetry(BuildFailure failure) {
+        long maxAgeMs =
+                BuildFailure.MAX_DURATION_RATIO * failure.build().getRecord().getDurationMs();
+        return change.runningBuilds.stream()
+                .anyMatch(build -> build.getId().isAfter(failure.getId())
+                        && state.timeMs - build.getSpec().fundedAtMs() > maxAgeMs);
     }
 
     private boolean isTrustedWorker(String workerName, Baseline baseline) {

@@ -24,9 +24,6 @@ final class MainlineFaultTracker {
     private static final int OUTAGE_SCORE = 12;
     private static final int MAX_PAUSE_BUILD_DURATIONS = 2;
 
-    /** Builds that an outage fails run for at most this many times the duration of a failed check. */
-    private static final int FAILURE_DURATION_FACTOR = 2;
-
     /** One failed check is a breakage if the builds of this many changes name its failed targets too. */
     private static final int CORROBORATING_CHANGE_COUNT = 3;
 
@@ -57,7 +54,7 @@ final class MainlineFaultTracker {
             builds.discardFailures(failure.build().getHead(), this::isOutageFailure);
         }
         if (attribution.farmStreak.score() < OUTAGE_SCORE) {
-            attribution.farmStreak = attribution.farmStreak.withFailure(failure.getTargets());
+            attribution.farmStreak = attribution.farmStreak.withFailure(failure.getTargets(), 1);
         }
         Fault fault = attribution.mainlineFault;
         if (attribution.outage == null && fault != null && attribution.farmStreak.score() >= OUTAGE_SCORE) {
@@ -147,7 +144,7 @@ final class MainlineFaultTracker {
     }
 
     private long getMaxOutageFailureMs() {
-        return FAILURE_DURATION_FACTOR * attribution.failedCheckDurationMs;
+        return BuildFailure.MAX_DURATION_RATIO * attribution.failedCheckDurationMs;
     }
 
     private boolean isOutageFailure(BuildFailure failure) {

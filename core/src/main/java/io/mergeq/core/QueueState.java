@@ -193,14 +193,9 @@ final class QueueState implements QueueView {
     /** Returns whether {@code dueAtMs} has been reached, and otherwise sets a timer for it. */
     boolean isTimerDue(long dueAtMs) {
         if (dueAtMs > timeMs) {
-            attribution.nextTimerAtMs = Math.min(attribution.nextTimerAtMs, dueAtMs);
+            attribution.setTimer(dueAtMs);
         }
         return dueAtMs <= timeMs;
-    }
-
-    /** Off until the planners handle checks of the mainline and deferred failures. */
-    boolean attributesFailures() {
-        return rulesVersion > RulesVersion.V2;
     }
 
     void addPendingSubmission(Submission submission) {

@@ -162,7 +162,7 @@ final class VerdictManager {
                     state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
         } else if (MoveManager.mayLackPrerequisite(change, verdict)) {
             moves.clearPriority(change);
-        } else if (!state.attributesFailures() || new FailureConfirmation(state, change).isConfirmed()) {
+        } else if (state.rulesVersion < RulesVersion.V2 || new FailureConfirmation(state, change).isConfirmed()) {
             resolveChange(change, verdict);
         } else if (!change.isFailureDeferred()) {
             change.deferredFailure = new DeferredFailure(failed.conflictsWith(), failed.conflictCandidates());
@@ -200,7 +200,7 @@ final class VerdictManager {
 
     private @Nullable Verdict findBuildFailureVerdict(
             PendingChange change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates) {
-        MatchingFailure failure = VerdictRules.findConfirmedFailure(change);
+        MatchingFailure failure = VerdictRules.findDecidingFailure(change);
         if (failure == null) {
             return null;
         }

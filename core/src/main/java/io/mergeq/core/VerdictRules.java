@@ -104,8 +104,14 @@ public final class VerdictRules {
      * Returns the latest matching failure of {@code change} if a second failure confirms it: another failed build of
      * this head, or a failed build of a dependent that included the change and does not blame only other targets.
      * A matching probe that passed overrides fewer than {@link #MAX_MATCHING_FAILURES} failures, unless one pass is not enough.
+     * Returns null while the failure is deferred, because there is nothing left to propose.
      */
     public static @Nullable MatchingFailure findConfirmedFailure(PendingChange change) {
+        return change.isFailureDeferred() ? null : findDecidingFailure(change);
+    }
+
+    /** Like {@link #findConfirmedFailure}, also for a deferred failure. */
+    static @Nullable MatchingFailure findDecidingFailure(PendingChange change) {
         List<MatchingFailure> failures = findMatchingFailures(change);
         for (int index = failures.size() - 1; index >= 0; index--) {
             MatchingFailure failure = failures.get(index);

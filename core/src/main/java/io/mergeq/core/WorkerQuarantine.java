@@ -62,12 +62,8 @@ final class WorkerQuarantine {
         if (attribution.outage != null || attribution.hasBreakageOn(failure.getTargets())) {
             return;
         }
-        boolean isWorkerError = !BuildFailure.hasFailedCommand(failure.build());
-        if (updateStreak(
-                        workerName,
-                        streak -> isWorkerError
-                                ? streak.withPoints(WORKER_ERROR_POINTS)
-                                : streak.withFailure(failure.getTargets()))
+        int pointCount = BuildFailure.hasFailedCommand(failure.build()) ? 1 : WORKER_ERROR_POINTS;
+        if (updateStreak(workerName, streak -> streak.withFailure(failure.getTargets(), pointCount))
                 && WORKERS_PER_QUARANTINE * attribution.quarantines.size()
                         < state.ledger.getSessions().size()
                 && state.ledger.hasActiveWorker(name -> !name.equals(workerName))) {

@@ -30,7 +30,7 @@ class FailureTest {
 
         assertThat(queue.findVerdict("a"))
                 .isEqualTo(new Verdict.Failed(
-                        FailureReason.BUILD_FAILED, "build b2 failed on target x", new BuildId(2), "x", null));
+                        FailureReason.BUILD_FAILED, "build b3 failed on target x", new BuildId(3), "x", null));
     }
 
     @ParameterizedTest

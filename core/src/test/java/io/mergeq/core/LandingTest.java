@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Verdict;
@@ -60,9 +61,15 @@ class LandingTest {
                 .isEqualTo(builds.stream()
                         .map(build -> new QueueEvent.BuildCancelRequested(build, CancelReason.REFUTED))
                         .toList());
-        assertThat(queue.getLedger().getFreeSlotCount()).isEqualTo(800);
+        assertThat(countSlotsWithoutBuildsOfChanges()).isEqualTo(800);
         builds.forEach(build -> queue.finishBuild(build, BuildResult.CANCELLED));
-        assertThat(queue.getLedger().getFreeSlotCount()).isEqualTo(1_000);
+        assertThat(countSlotsWithoutBuildsOfChanges()).isEqualTo(1_000);
+    }
+
+    private int countSlotsWithoutBuildsOfChanges() {
+        return queue.getLedger().getFreeSlotCount()
+                + queue.getLedger().countBuilds(BuildKind.MAINLINE_CHECK, BuildState.RUNNING)
+                + queue.getLedger().countBuilds(BuildKind.MAINLINE_CHECK, BuildState.CANCELLING);
     }
 
     @Test

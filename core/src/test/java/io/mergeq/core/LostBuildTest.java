@@ -57,6 +57,7 @@ class LostBuildTest {
             queue.submitChange(otherId, "y");
             queue.landChange(otherId);
             queue.finishBuild(build, BuildResult.LOST);
+            queue.passMainlineChecks();
         }
     }
 }

@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import net.jqwik.api.ShrinkingMode;
 
 class QueueStateMachinePropertyTest {
     private static final int COMMAND_COUNT = 600;
+    private static final int MAX_FINAL_ROUNDS = 200;
     private static final Command INITIALIZATION = new Command.InitializeQueue(10);
 
     @Property(seed = "1", tries = 150, shrinking = ShrinkingMode.OFF)
@@ -28,7 +30,7 @@ class QueueStateMachinePropertyTest {
         QueueView queue = machine.getView();
         ReferenceModel model = new ReferenceModel();
         Consumer<Command> applyAndCheck = command -> {
-            machine.applyCommand(queue.getTimeMs() + 1, command).events().forEach(model::applyEvent);
+            machine.applyCommand(queue.getTimeMs() + 1_000, command).events().forEach(model::applyEvent);
             model.checkInvariants(queue);
         };
         applyAndCheck.accept(INITIALIZATION);
@@ -38,7 +40,7 @@ class QueueStateMachinePropertyTest {
         }
 
         finishAllChanges(queue, applyAndCheck);
-        assertThat(queue.getPendingChanges()).isEmpty();
+        assertThat(queue.getPendingAndHeldChanges()).isEmpty();
         assertThat(queue.getLedger().getChargedBuilds()).isEmpty();
     }
 
@@ -79,8 +81,10 @@ class QueueStateMachinePropertyTest {
             assertThat(restored.applyCommand(timeMs, command)).isEqualTo(expected);
             assertThat(restored.createSnapshot()).isEqualTo(original.createSnapshot());
             for (Build build : restored.getView().getLedger().getChargedBuilds()) {
-                BuildRequest request = restored.createBuildRequest(build);
-                assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
+                if (build.getRecord().state() == BuildState.RUNNING) {
+                    BuildRequest request = restored.createBuildRequest(build);
+                    assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
+                }
             }
         }
     }
@@ -92,8 +96,16 @@ class QueueStateMachinePropertyTest {
         applyCommand.accept(new Command.OpenSession(session, "healthy", 1));
         applyCommand.accept(new Command.SetBudget(1, "admin"));
         applyCommand.accept(new Command.ResumeLanding("admin"));
-        for (PendingChange change : List.copyOf(queue.getPendingChanges())) {
-            applyCommand.accept(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
+        for (int round = 0;
+                round < MAX_FINAL_ROUNDS
+                        && !(queue.getPendingAndHeldChanges().isEmpty()
+                                && ledger.getChargedBuilds().isEmpty());
+                round++) {
+            applyCommand.accept(new Command.AdvanceTime());
+            queue.getPendingChanges().stream()
+                    .findFirst()
+                    .ifPresent(change -> applyCommand.accept(
+                            new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
             for (Build build : ledger.getSessionBuilds(session)) {
                 applyCommand.accept(
                         new Command.FinishBuild(build.getId(), session, BuildReport.of(BuildResult.PASSED)));

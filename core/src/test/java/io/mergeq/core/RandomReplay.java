@@ -170,6 +170,7 @@ final class RandomReplay {
     private void describeValue(String text) {
         output.accept(text.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
                 .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
-                .replace(", submitter=null", ""));
+                .replace(", submitter=null", "")
+                .replace(", checkTargets=[]]", "]"));
     }
 }

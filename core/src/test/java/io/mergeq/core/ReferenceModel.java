@@ -39,6 +39,8 @@ final class ReferenceModel {
     private final Set<BuildId> chargedBuilds = new HashSet<>();
     private final Set<BuildId> runningBuilds = new HashSet<>();
     private final List<ChangeId> mainline = new ArrayList<>();
+    private final Set<BuildId> invalidatedBuilds = new HashSet<>();
+    private final Set<String> quarantinedWorkers = new HashSet<>();
     private int budget;
 
     private boolean paused;
@@ -54,6 +56,18 @@ final class ReferenceModel {
             order.add(spec.id());
             idsBySequence.put(accepted.sequence(), spec.id());
             assertThat(specs.put(spec.id(), spec)).as("earlier acceptance").isNull();
+        } else if (event instanceof MainlineEvent.ChangeHeld held) {
+            applyHold(held.change());
+        } else if (event instanceof MainlineEvent.ChangeReleased released) {
+            order.add(released.change());
+            idsBySequence.put(released.sequence(), released.change());
+            specs.put(released.change(), specs.remove(released.change()));
+        } else if (event instanceof AttributionEvent.FailuresDiscarded discarded) {
+            invalidatedBuilds.addAll(discarded.builds());
+        } else if (event instanceof AttributionEvent.WorkerQuarantined quarantined) {
+            quarantinedWorkers.add(quarantined.workerName());
+        } else if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
+            quarantinedWorkers.remove(reinstated.workerName());
         } else if (event instanceof QueueEvent.ChangeMoved moved) {
             applyMove(moved);
         } else if (event instanceof QueueEvent.UrgencyChanged urgency) {
@@ -89,9 +103,10 @@ final class ReferenceModel {
     /** Checks the invariants that hold between transitions. */
     void checkInvariants(QueueView queue) {
         assertThat(getIds(queue.getPendingChanges())).isEqualTo(order);
-        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(order);
+        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(getIds(queue.getPendingAndHeldChanges()));
         assertThat(order)
-                .isEqualTo(filterPending(specs.keySet()).stream()
+                .isEqualTo(specs.keySet().stream()
+                        .filter(order::contains)
                         .sorted(Comparator.comparing(id -> !isPrioritized(id)))
                         .toList());
         assertThat(queue.listChangesByAuthor("other")).isEmpty();
@@ -115,7 +130,9 @@ final class ReferenceModel {
                             .filter(id -> builds.get(id).spec().session().equals(session.id()))
                             .count();
             assertThat(freeCount).isNotNegative();
-            if (!session.suspected() && !ledger.getDrainedWorkers().contains(session.workerName())) {
+            if (!session.suspected()
+                    && !quarantinedWorkers.contains(session.workerName())
+                    && !ledger.getDrainedWorkers().contains(session.workerName())) {
                 workerSlotCount += freeCount;
             }
         }
@@ -126,6 +143,9 @@ final class ReferenceModel {
         for (BuildId id : runningBuilds) {
             ModelBuild build = builds.get(id);
             BuildSpec spec = build.spec();
+            if (spec.kind() == BuildKind.MAINLINE_CHECK) {
+                continue;
+            }
             boolean refuted = !build.overtaken().isEmpty()
                     || (spec.kind() == BuildKind.PROBE ? build.included() : build.dependencies())
                             .stream()
@@ -135,7 +155,13 @@ final class ReferenceModel {
                     .as("running build %s is obsolete", id)
                     .isFalse();
             assertThat(buildCountsByPath.merge(
-                            List.of(spec.head(), spec.kind(), Set.copyOf(filterPending(build.included()))),
+                            List.of(
+                                    spec.head(),
+                                    spec.kind(),
+                                    Set.copyOf(
+                                            spec.kind() == BuildKind.PROBE
+                                                    ? build.included()
+                                                    : filterPending(build.included()))),
                             1,
                             Integer::sum))
                     .as("running builds with the path and kind of %s", id)
@@ -161,6 +187,19 @@ final class ReferenceModel {
                             false,
                             getIds(build.getOmittedDependencies())))
                     .isEqualTo(partition);
+        }
+    }
+
+    private void applyHold(ChangeId held) {
+        order.remove(held);
+        for (ModelBuild build : builds.values()) {
+            if (build.spec().head().equals(held)) {
+                invalidatedBuilds.add(build.spec().id());
+            } else if (build.included().contains(held)) {
+                build.overtaken().add(held);
+            } else {
+                build.dependencies().remove(held);
+            }
         }
     }
 
@@ -196,7 +235,7 @@ final class ReferenceModel {
     }
 
     private void checkFunding(BuildSpec spec) {
-        List<ChangeId> unresolved = findDependencies(spec.head());
+        List<ChangeId> unresolved = spec.kind() == BuildKind.MAINLINE_CHECK ? List.of() : findDependencies(spec.head());
         List<ChangeId> included = spec.assumesLanded().listIds(idsBySequence::get);
         List<ChangeId> omitted = spec.assumesNotLanded().listIds(idsBySequence::get);
         assertThat(included)
@@ -209,6 +248,7 @@ final class ReferenceModel {
                     .containsExactlyInAnyOrderElementsOf(unresolved);
         }
         assertThat(Stream.concat(included.stream(), Stream.of(spec.head()))
+                        .filter(specs::containsKey)
                         .map(id -> specs.get(id).parent())
                         .filter(Objects::nonNull))
                 .as("parents of the changes in the tree")
@@ -234,6 +274,7 @@ final class ReferenceModel {
         } else if (verdict instanceof Verdict.Failed failed && failed.reason() == FailureReason.BUILD_FAILED) {
             ModelBuild build = builds.get(failed.build());
             assertThat(build.spec().head()).isEqualTo(spec.id());
+            assertThat(invalidatedBuilds).doesNotContain(failed.build());
             assertThat(reports.get(failed.build()).result()).isEqualTo(BuildResult.FAILED);
             assertThat(build.dependencies())
                     .filteredOn(id -> failed.target() == null || specs.get(id).affectsTarget(failed.target()))
@@ -250,6 +291,8 @@ final class ReferenceModel {
     private boolean canLand(BuildId id) {
         ModelBuild build = builds.get(id);
         return !finalStates.containsKey(build.spec().head())
+                && build.spec().kind() != BuildKind.MAINLINE_CHECK
+                && !invalidatedBuilds.contains(id)
                 && (!paused || (pauseAllowsUrgent && isPrioritized(build.spec().head())))
                 && build.spec().kind() != BuildKind.PROBE
                 && reports.get(id).result() == BuildResult.PASSED

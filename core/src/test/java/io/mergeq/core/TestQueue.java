@@ -110,11 +110,19 @@ final class TestQueue {
                 build.id(), build.session(), new BuildReport(result, List.of(failedTargets), "")));
     }
 
-    /** Runs {@code count} failing builds of the path that assumes that every dependency of {@code head} lands. */
+    /** Runs {@code count} failing builds of {@code head} with all its dependencies, on a mainline that passes. */
     void runFailingBuilds(String head, int count, String... failedTargets) {
         for (int index = 0; index < count; index++) {
             finishBuild(fundPath(head), BuildResult.FAILED, failedTargets);
+            passMainlineChecks();
         }
+    }
+
+    void passMainlineChecks() {
+        getLedger().getChargedBuilds().stream()
+                .filter(build -> build.getKind() == BuildKind.MAINLINE_CHECK)
+                .toList()
+                .forEach(check -> finishBuild(check.getSpec(), BuildResult.PASSED));
     }
 
     QueueView getView() {

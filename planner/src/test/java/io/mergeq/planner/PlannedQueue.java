@@ -25,7 +25,7 @@ import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A state machine with one large worker, driven by a planner. Tests decide every build result. */
+/** A state machine with one large worker, driven by a planner. Tests decide the results of changes' builds. */
 public final class PlannedQueue {
     private static final SessionId SESSION = new SessionId("session");
 
@@ -74,6 +74,10 @@ public final class PlannedQueue {
         Transition transition = machine.applyCommand(nowMs, command);
         assertThat(transition.rejection()).as("rejection of %s", command).isNull();
         planner.observeTransition(transition);
+        getChargedBuilds(BuildState.RUNNING).stream()
+                .filter(build -> build.getKind() == BuildKind.MAINLINE_CHECK)
+                .findFirst()
+                .ifPresent(check -> finishBuild(check, BuildResult.PASSED));
         return transition;
     }
 

@@ -32,6 +32,7 @@ final class LeaderTerm implements LeaderService {
     private final CommandBatcher commands;
     private final PlannerReplica planner;
     private final LeaseManager leases;
+    private final QueueTimer timer;
     private final RulesUpgrader rulesUpgrader;
     private Runnable planningStopper = () -> {};
     private boolean queueInitialized;
@@ -52,6 +53,7 @@ final class LeaderTerm implements LeaderService {
         this.commands = new CommandBatcher(loop, replica::getRulesVersion, this::proposeEntry);
         this.rulesUpgrader = new RulesUpgrader(loop, replica::getRulesVersion, peers, commands);
         this.planner = replica.getPlanner();
+        this.timer = new QueueTimer(loop, replica, commands);
         this.leases = new LeaseManager(
                 loop,
                 clock,
@@ -134,6 +136,7 @@ final class LeaderTerm implements LeaderService {
                     error -> queueInitialized = false);
         }
         leases.handleTick();
+        timer.handleTick();
         loop.scheduleTask(LeaseManager.TICK_MS, this::handleTick);
     }
 }

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 /**
  * The evidence of failures with no pass in between.
  *
- * @param score one point for each failure that has no target in common with the earlier ones, so that one defect counts once
+ * @param score a failure scores only if it has no target in common with the earlier ones, so that one defect counts once
  * @param targets the targets of the failures that have scored
  */
 public record FailureStreak(int score, List<String> targets) {
@@ -17,12 +17,12 @@ public record FailureStreak(int score, List<String> targets) {
         targets = List.copyOf(targets);
     }
 
-    public FailureStreak withFailure(List<String> failedTargets) {
+    public FailureStreak withFailure(List<String> failedTargets, int pointCount) {
         Set<String> union = new TreeSet<>(targets);
         union.addAll(failedTargets);
         return union.size() < targets.size() + failedTargets.size()
                 ? this
-                : new FailureStreak(score + 1, List.copyOf(union));
+                : new FailureStreak(score + pointCount, List.copyOf(union));
     }
 
     public FailureStreak withPoints(int pointCount) {

@@ -41,6 +41,10 @@ final class ValueAllocator {
     }
 
     void updateHead(Head head, CandidateStream stream) {
+        if (head.change.isFailureDeferred()) {
+            removeHead(head);
+            return;
+        }
         candidates.setPriority(head.fundingEntry, stream.getBestValue());
         runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
     }
@@ -73,6 +77,9 @@ final class ValueAllocator {
 
     /** Returns the builds to preempt, given that {@code soonFreeCount} slots are free or about to be. */
     List<Command> preemptBuilds(SlotLedger ledger, int soonFreeCount, Consumer<Head> evaluator) {
+        if (ledger.isFundingPaused()) {
+            return List.of();
+        }
         List<Command> commands = new ArrayList<>();
         int capacity = getCapacity(ledger);
         // While a lowered budget drains, a preempted build frees no slot.

@@ -15,6 +15,7 @@ final class BaselineRules {
 
     static boolean isFailureConfirmed(PendingChange change) {
         return change.getConclusiveBuilds().size() >= REQUIRED_FAILURE_COUNT
-                && VerdictRules.findMatchingFailures(change).size() >= REQUIRED_FAILURE_COUNT;
+                && VerdictRules.findMatchingFailures(change).size() >= REQUIRED_FAILURE_COUNT
+                && VerdictRules.findConfirmedFailure(change) != null;
     }
 }

@@ -114,6 +114,9 @@ public final class BestFirstPlanner implements Planner {
 
     private void rebuildCursor(TrackedChange tracked) {
         removeCursor(tracked);
+        if (tracked.change.isFailureDeferred()) {
+            return;
+        }
         // The head fails without a build if a stack ancestor does not land, so its paths are conditional on them all.
         Set<PendingChange> ancestors = Set.copyOf(tracked.change.getPendingAncestors());
         tracked.dependencies.removeIf(dependency -> dependency.resolved);

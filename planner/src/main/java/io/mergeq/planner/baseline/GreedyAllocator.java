@@ -48,7 +48,7 @@ final class GreedyAllocator {
             if (build.getRecord().state() == BuildState.CANCELLING) {
                 return List.of();
             }
-            if (build.getKind() != BuildKind.MAINLINE_CHECK) {
+            if (build.getKind() != BuildKind.MAINLINE_CHECK && !build.getHead().isFailureDeferred()) {
                 newestBuild = build;
             }
         }

@@ -81,13 +81,15 @@ public final class QueueOrderPlanner implements Planner {
     }
 
     private boolean needsBuild(PendingChange change) {
-        return (speculates || change.getDependencies().isEmpty())
+        return !change.isFailureDeferred()
+                && (speculates || change.getDependencies().isEmpty())
                 && change.getRunningBuilds().stream().noneMatch(Build::isEligibleForLanding)
                 && VerdictRules.findEligiblePass(change) == null
-                && change.getConclusiveBuilds().stream()
-                                .filter(Build::isEligibleForLanding)
-                                .count()
-                        < BaselineRules.REQUIRED_FAILURE_COUNT;
+                && (!change.hasDependencies()
+                        || change.getConclusiveBuilds().stream()
+                                        .filter(Build::isEligibleForLanding)
+                                        .count()
+                                < BaselineRules.REQUIRED_FAILURE_COUNT);
     }
 
     private final class Observer implements QueueObserver {

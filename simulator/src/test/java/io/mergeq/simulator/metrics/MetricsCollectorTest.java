@@ -54,4 +54,28 @@ class MetricsCollectorTest {
         assertThat(Metrics.computeMedians(runs))
                 .isEqualTo(new Metrics(5, 5, 0, 0, null, null, 3.0, null, 0, 0, 1, 1, 1));
     }
+
+    @ParameterizedTest
+    @CsvSource({"b, a, 0", "a, b, 1"})
+    void countsAConflictWithALaterChangeOnlyIfThatLandedFirst(String firstId, String secondId, int expectedCount) {
+        MetricsCollector collector = new MetricsCollector(
+                createWorkload(createChange("a", 0), createChange("b", 0, new Defect("t", "a", null, 1))));
+        Stream.of(firstId, secondId)
+                .forEach(
+                        id -> collector.recordOutcome(100, id, id.equals("a") ? FinalState.FAILED : FinalState.LANDED));
+
+        assertThat(collector.computeMetrics().falseRejections()).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LANDED, 1", "FAILED, 0"})
+    void countsIntermittentDefectsThatLand(FinalState state, int expectedCount) {
+        MetricsCollector collector =
+                new MetricsCollector(createWorkload(createChange("a", 0, new Defect("t", null, null, 1, 0.5))));
+        collector.recordOutcome(100, "a", state);
+
+        assertThat(collector.computeMetrics())
+                .extracting(Metrics::intermittentLanded, Metrics::falseRejections)
+                .containsExactly(expectedCount, 0);
+    }
 }

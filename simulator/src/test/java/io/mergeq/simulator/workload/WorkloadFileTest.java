@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.Incident;
+import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.config.ConfigException;
@@ -22,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadFileTest {
     private static final String TEXT = """
-            {"format":"workload/1","name":"test","seed":7,"budget":8,"cancel_delay_s":30,"warmup_s":0}
+            {"format":"workload/1","name":"test","seed":7,"budget":8,"cancel_delay_s":30,"warmup_s":0,\
+            "incidents":[{"start_s":4,"end_s":6}]}
             {"id":"a","submit_s":1,"author":"u","targets":["t"],"lines_changed":1,"simulation":{"duration_s":50}}
             {"id":"b","submit_s":2,"author":"u","targets":["v","t"],"lines_changed":3,"parent":"a","cancel_s":9,\
             "simulation":{"duration_s":60,"flake_probability":0.5,"defects":[{"target":"t","with":"a"}]}}
@@ -37,7 +40,13 @@ class WorkloadFileTest {
 
         assertThat(workload.getSimulation(workload.changes().get(1)))
                 .isEqualTo(SimulationSpec.of(60, 0.5, List.of(new Defect("t", "a", null, 1)))
-                        .withEnvironment(new SimulationEnvironment(7, "b", 30, 1, List.of("v", "t"), null)));
+                        .withEnvironment(new SimulationEnvironment(
+                                7,
+                                "b",
+                                30,
+                                1,
+                                List.of("v", "t"),
+                                new SimulatedFarm(1_110, 0, List.of(new Incident(4, 6, null, 1))))));
     }
 
     @Test
@@ -63,6 +72,8 @@ class WorkloadFileTest {
             workload/1 | workload/2 | 1: format of the header line must be workload/1
             "budget":8 | "budget":0 | 1: budget must be between 1 and
             "seed":7, | '' | 1: seed is required
+            "end_s":6 | "end_s":3 | 1: incidents[0].end_s must be between 4 and
+            "with":"a" | "probability":2 | 3: simulation.defects[0].probability must be between
             "id":"b" | "id":"a" | 3: id a is already used
             "id":"b" | "id":"b","id":"c" | 3: invalid JSON: Duplicate field
             "id":"b" | id:"b" | 3: invalid JSON

@@ -41,7 +41,8 @@ final class SlotCheck implements PromiseCheck {
                 .filter(other -> other.kind == build.kind && haveSamePath(build, other))
                 .toList();
         requireTrue(
-                others.size() < (build.kind == BuildKind.HEDGE ? BuildKind.MAX_HEDGES : 1),
+                build.kind == BuildKind.MAINLINE_CHECK
+                        || others.size() < (build.kind == BuildKind.HEDGE ? BuildKind.MAX_HEDGES : 1),
                 "build %s duplicates %s",
                 build,
                 others.isEmpty() ? "" : others.get(0));

@@ -100,9 +100,9 @@ class SimulatorTest {
     void measuresFailureAndRebuild() {
         Workload workload = createWorkload(createChange("a", 0, Defect.of("t")), createChange("b", 60));
 
-        // Two builds fail change a at 200 s, and the only build of change b ends at 300 s.
+        // The check after the first failure of change a ends at 1,210 s, and the only build of change b at 1,310 s.
         assertThat(runPolicy(workload, Policy.NO_SPECULATION, new ArrayList<>()))
-                .isEqualTo(new Metrics(2, 1, 1, 0, 4.0, 4.0, 4.0, 3.33, 0, 0, 1.5, 2.5, 1));
+                .isEqualTo(new Metrics(2, 1, 1, 0, 20.83, 20.83, 20.83, 20.17, 0, 0, 2, 11.75, 2));
         assertThat(Oracle.runWorkload(workload))
                 .isEqualTo(new Metrics(2, 1, 1, 0, 1.67, 1.67, 1.67, 1.67, 0, 0, 1, 1.67, 2));
     }

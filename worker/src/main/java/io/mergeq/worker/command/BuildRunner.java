@@ -33,6 +33,9 @@ final class BuildRunner {
             "error: invalid path|File name too long|Smudge error: .*(missing object|Object does not exist)|"
                     + SubmoduleMirrors.INVALID_SUBMODULE);
 
+    /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
+    private static final int INFRASTRUCTURE_ERROR_STATUS = 75;
+
     private static final int MAX_MESSAGE_LENGTH = 1_000;
     private static final BuildReport ABORTED = createReport(BuildResult.LOST, "the worker's session ended");
     private static final BuildReport MIRROR_DAMAGED =
@@ -140,12 +143,19 @@ final class BuildRunner {
     private BuildReport toReport(CommandOutcome outcome, Workspace workspace) throws IOException {
         return switch (outcome.cause()) {
             case EXITED ->
-                outcome.exitStatus() == 0
-                        ? BuildReport.of(BuildResult.PASSED)
-                        : new BuildReport(
+                switch (outcome.exitStatus()) {
+                    case 0 -> BuildReport.of(BuildResult.PASSED);
+                    case INFRASTRUCTURE_ERROR_STATUS ->
+                        createReport(
+                                BuildResult.LOST,
+                                "the command reported an infrastructure error with status "
+                                        + INFRASTRUCTURE_ERROR_STATUS);
+                    default ->
+                        new BuildReport(
                                 BuildResult.FAILED,
                                 workspace.readFailedTargets(),
                                 "the command exited with status " + outcome.exitStatus());
+                };
             case TIMED_OUT ->
                 new BuildReport(
                         BuildResult.FAILED,

@@ -3,6 +3,8 @@ package io.mergeq.worker.simulated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.Incident;
+import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildId;
@@ -75,6 +77,64 @@ class BuildModelTest {
                 new SimulationSpec(100, 0, null, List.of(), 0.4, 0.1, SimulationEnvironment.DEFAULT), 60, 140);
         assertDurationRange(
                 new SimulationSpec(100, 1, null, List.of(), 0, 0.1, SimulationEnvironment.DEFAULT), 10, 100);
+    }
+
+    @Test
+    void derivesIntermittentDefectsFromSha256OfTheBuildAndTheirChange() {
+        SimulationSpec dependency = SimulationSpec.of(100, 0, List.of(new Defect("t1", null, null, 1, 0.5)));
+        SimulationSpec head = PASSING.withEnvironment(new SimulationEnvironment(7, null, 0, 1, List.of(), null));
+
+        assertThat(IntStream.range(0, 10)
+                        .filter(ordinal -> computeBuild(ordinal, Set.of(), dependency, head)
+                                        .report()
+                                        .result()
+                                == BuildResult.FAILED))
+                .containsExactly(0, 1, 4, 7, 8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SPECULATIVE, t1, 999, FAILED, t1, 10000",
+        "SPECULATIVE, t1, 1000, FAILED, t1, 5000",
+        "SPECULATIVE, t1, 2000, FAILED, '', 5000",
+        "MAINLINE_CHECK, t1, 999, PASSED, '', 111000",
+        "MAINLINE_CHECK, t2, 1000, PASSED, '', 111000",
+        "MAINLINE_CHECK, *, 1000, FAILED, t1, 55500",
+        "MAINLINE_CHECK, t2, 2999, FAILED, '', 55500",
+        "MAINLINE_CHECK, t1, 3000, PASSED, '', 111000"
+    })
+    void failsBuildsThatAreFundedDuringAnIncident(
+            BuildKind kind,
+            String target,
+            long elapsedMs,
+            BuildResult expectedResult,
+            String expectedTarget,
+            long expectedDurationMs) {
+        long originMs = 1_800_000_000_000L;
+        SimulatedFarm farm =
+                new SimulatedFarm(1_110, 0, List.of(new Incident(10, 30, "t1", 0.5), new Incident(20, 30, null, 0.5)));
+        SimulationSpec spec = SimulationSpec.of(100, 1, List.of(Defect.of("t1")))
+                .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm))
+                .withSpeedup(10)
+                .withOrigin(originMs);
+        List<BuildRequest.TreeChange> tree = List.of(new BuildRequest.TreeChange(new ChangeId("c"), spec.toPayload()));
+
+        SimulatedBuild build = BuildModel.computeBuild(
+                new BuildRequest(
+                        new BuildId(1),
+                        kind,
+                        0,
+                        List.of(target),
+                        tree,
+                        Set.of(),
+                        null,
+                        List.of(),
+                        originMs + elapsedMs),
+                change -> SimulationSpec.fromPayload(change.payload()));
+
+        assertThat(build.report().result()).isEqualTo(expectedResult);
+        assertThat(String.join("", build.report().failedTargets())).isEqualTo(expectedTarget);
+        assertThat(build.duration()).hasMillis(expectedDurationMs);
     }
 
     private static void assertDurationRange(SimulationSpec head, long minimumS, long maximumS) {

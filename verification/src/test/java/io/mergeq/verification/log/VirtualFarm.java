@@ -1,0 +1,187 @@
+package io.mergeq.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.ByteSource;
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
+import io.mergeq.core.QueueSnapshot;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.loop.VirtualEventLoop;
+import io.mergeq.planner.Planner;
+import io.mergeq.planner.Policy;
+import io.mergeq.protocol.storage.EventCodec;
+import io.mergeq.protocol.storage.SnapshotCodec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the state machine, a planner and named workers in virtual time, with build results from a test. The history checker
+ * reads every event, and a replica that is restored from a snapshot before each command must emit the same ones.
+ */
+final class VirtualFarm {
+    static final Duration BUILD_DURATION = Duration.ofMinutes(10);
+    static final Result PASS = new Result(BuildReport.of(BuildResult.PASSED), BUILD_DURATION);
+    static final Result FAST_FAILURE = new Result(BuildReport.of(BuildResult.FAILED), Duration.ofSeconds(5));
+    static final Result INFRASTRUCTURE_ERROR = new Result(BuildReport.of(BuildResult.LOST), Duration.ofSeconds(5));
+
+    record Result(BuildReport report, Duration duration) {}
+
+    /** A build as it starts. {@code tree} holds the ids of its changes, the landed ones included. */
+    record Run(String workerName, List<String> targets, Set<String> tree) {}
+
+    private final VirtualEventLoop loop = new VirtualEventLoop();
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+    final QueueView queue = machine.getView();
+    private final InMemoryChangeHistory replicaHistory = new InMemoryChangeHistory();
+    private final HistoryChecker checker = HistoryChecker.forCluster(0);
+    private final TransitionConverter converter = new TransitionConverter();
+    private final List<LogEvent> events = new ArrayList<>();
+    private final Planner planner;
+    private QueueStateMachine replica = new QueueStateMachine(replicaHistory);
+    private boolean oneBuildWorkers;
+    private Function<Run, Result> model = run -> PASS;
+
+    /** Creates the workers {@code worker-0}, {@code worker-1} and so on, and a budget of all their slots. */
+    VirtualFarm(Policy policy, int workerCount, int slotCount) {
+        planner = policy.createPlanner(queue, List.of());
+        applyCommand(new Command.InitializeQueue(workerCount * slotCount));
+        IntStream.range(0, workerCount).forEach(index -> addWorker("worker-" + index, slotCount));
+    }
+
+    static Result createFailure(String... failedTargets) {
+        return new Result(new BuildReport(BuildResult.FAILED, List.of(failedTargets), ""), BUILD_DURATION);
+    }
+
+    void setModel(Function<Run, Result> newModel) {
+        model = newModel;
+    }
+
+    void addWorker(String name, int slotCount) {
+        applyCommand(new Command.OpenSession(new SessionId(name), name, slotCount));
+    }
+
+    void submitChange(String id, String... targets) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(targets), 1, null);
+        applyCommand(
+                new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", id)));
+    }
+
+    /** Submits {@code changeCount} changes, each with one of {@code targetCount} targets. */
+    void submitChanges(String idPrefix, int changeCount, int targetCount) {
+        IntStream.range(0, changeCount).forEach(index -> submitChange(idPrefix + index, "t" + index % targetCount));
+    }
+
+    void runMinutes(int minuteCount) {
+        long endMs = loop.getNowMs() + Duration.ofMinutes(minuteCount).toMillis();
+        while (loop.getNowMs() < endMs) {
+            if (queue.getAttribution().getNextTimerAtMs() <= loop.getNowMs()) {
+                applyCommand(new Command.AdvanceTime());
+            }
+            planner.planRound(loop.getNowMs()).forEach(this::applyCommand);
+            loop.advanceTime(1_000);
+        }
+        assertThat(checker.getReport().violation()).isNull();
+    }
+
+    List<String> listChanges(FinalState state) {
+        return history.getChanges().stream()
+                .map(FinalChange::outcome)
+                .filter(outcome -> outcome.verdict().state() == state)
+                .map(outcome -> outcome.spec().id().value())
+                .toList();
+    }
+
+    <T extends LogEvent> List<T> listEvents(Class<T> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Makes every worker leave after one build, and one with a new name take over. */
+    void enableOneBuildWorkers() {
+        oneBuildWorkers = true;
+    }
+
+    private void applyCommand(Command command) {
+        Transition transition = machine.applyCommand(loop.getNowMs(), command);
+        replica = QueueStateMachine.restoreSnapshot(copyThroughCodec(replica.createSnapshot()), replicaHistory);
+        assertThat(replica.applyCommand(loop.getNowMs(), command)).isEqualTo(transition);
+        planner.observeTransition(transition);
+        for (LogEntry entry : converter.convertTransition(transition)) {
+            checker.checkEntry(entry);
+            events.add(entry.event());
+        }
+        for (QueueEvent event : transition.events()) {
+            assertThat(EventCodec.decodeEvent(
+                                    EventCodec.encodeEvent(0, event),
+                                    id -> history.findChange(id).outcome())
+                            .event())
+                    .isEqualTo(event);
+            if (event instanceof QueueEvent.BuildFunded funded) {
+                startBuild(funded.build());
+            } else if (event instanceof QueueEvent.BuildCancelRequested request) {
+                loop.scheduleTask(0, () -> finishBuild(request.build(), BuildReport.of(BuildResult.CANCELLED)));
+            }
+        }
+    }
+
+    private void startBuild(BuildSpec build) {
+        BuildRequest request = machine.createBuildRequest(queue.getLedger().findChargedBuild(build.id()));
+        Set<String> tree = new HashSet<>(listChanges(FinalState.LANDED));
+        if (build.kind() != BuildKind.MAINLINE_CHECK) {
+            request.changes().forEach(change -> tree.add(change.id().value()));
+        }
+        Result result = model.apply(new Run(build.workerName(), request.targets(), tree));
+        loop.scheduleTask(result.duration().toMillis(), () -> finishBuild(build, result.report()));
+    }
+
+    private void finishBuild(BuildSpec build, BuildReport report) {
+        if (queue.getLedger().findChargedBuild(build.id()) == null) {
+            return;
+        }
+        if (oneBuildWorkers) {
+            applyCommand(new Command.SetWorkerDrained(build.workerName(), true, "launcher"));
+        }
+        applyCommand(new Command.FinishBuild(build.id(), build.session(), report));
+        if (oneBuildWorkers) {
+            applyCommand(new Command.CloseSession(build.session()));
+            addWorker("successor-of-" + build.id(), 1);
+        }
+    }
+
+    private static QueueSnapshot copyThroughCodec(QueueSnapshot snapshot) {
+        try {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            SnapshotCodec.writeSnapshot(snapshot, bytes);
+            return SnapshotCodec.readSnapshot(ByteSource.wrap(bytes.toByteArray()), "snapshot");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
