@@ -1,5 +1,6 @@
 package io.mergeq.verification.cluster;
 
+import io.mergeq.core.ledger.BuildKind;
 import static io.mergeq.verification.cluster.CheckException.requireTrue;
 
 import io.mergeq.verification.cluster.WorkerRuns.FundedRun;
@@ -39,14 +40,16 @@ record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
                     new PathKey(started.run().kind(), started.run().tree()), unused -> new ArrayList<>());
             running.removeIf(
                     other -> !runs.isRunningAt(other.run(), started.run().startMs()));
-            for (FundedRun other : running) {
-                requireTrue(
-                        Math.min(other.events().cancelCursor, started.events().cancelCursor)
-                                < Math.max(other.events().fundedCursor, started.events().fundedCursor),
-                        "builds %s and %s run the same tree at once, and neither replaces the other",
-                        other.run().build(),
-                        started.run().build());
-            }
+            List<String> concurrentBuilds = running.stream()
+                    .filter(other -> Math.min(other.events().cancelCursor, started.events().cancelCursor)
+                            >= Math.max(other.events().fundedCursor, started.events().fundedCursor))
+                    .map(other -> other.run().build())
+                    .toList();
+            requireTrue(
+                    concurrentBuilds.size() < (started.run().kind().equals("hedge") ? BuildKind.MAX_HEDGES : 1),
+                    "builds %s and %s run the same tree at once, and neither replaces the other",
+                    String.join(", ", concurrentBuilds),
+                    started.run().build());
             running.add(started);
         }
         runs.requireAllWorkers();
