@@ -55,6 +55,9 @@ final class CoordinatorHost implements Host {
         cluster.consensus.putNode(log);
         controller = new Controller(settings, process, log, replica, id -> new PeerStub(cluster.coordinators.get(id)));
         controller.start();
+        if (cluster.remote != null) {
+            cluster.coroutines.add(new SimulatedLander(cluster, this, wallClock).coroutine);
+        }
     }
 
     void saveSnapshot() {

@@ -20,6 +20,8 @@ record DispatchInvariant(Observations observed) implements Invariant {
                 execution);
         List<Execution> others = observed.runningExecutions.stream()
                 .filter(other -> other.request.kind() == execution.request.kind()
+                        // Checks of the mainline have no path.
+                        && !other.getTree().isEmpty()
                         && other.getTree().equals(execution.getTree())
                         && !observed.cancelTimesMs.containsKey(other.request.id()))
                 .toList();

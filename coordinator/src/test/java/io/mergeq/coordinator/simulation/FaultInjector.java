@@ -60,6 +60,18 @@ final class FaultInjector {
                         () -> environment.drawElement(cluster.getCoordinators()).saveSnapshot()));
         random.longs(random.nextInt(6), 0, endMs)
                 .forEach(delayMs -> environment.scheduleEvent(delayMs, () -> setBreakpoint(endMs)));
+        if (cluster.remote != null) {
+            cluster.remote.scheduleFaults(endMs);
+            cluster.pushListener = () -> interruptLanding(endMs);
+        }
+    }
+
+    /** May depose the leader while its push is in flight. */
+    private void interruptLanding(long endMs) {
+        if (environment.getNowMs() < endMs && environment.drawBoolean(0.2)) {
+            Fault fault = environment.drawElement(List.of(Fault.KILL, Fault.PAUSE, Fault.PARTITION, Fault.ELECTION));
+            injectFault(fault, cluster.getLeader(), environment.drawDurationMs(50, 20_000));
+        }
     }
 
     /** Injects {@code fault} on {@code host}, or on a random host if the fault needs another role. */

@@ -29,7 +29,7 @@ class FaultScenarioTest {
     private final Observations observed;
 
     FaultScenarioTest(@TempDir Path directory) {
-        cluster = new SimulatedCluster(environment, directory, 3, 100);
+        cluster = new SimulatedCluster(environment, directory, 3, 100, /* usesGit= */ false);
         client = new SimulatedClient(cluster);
         faults = new FaultInjector(cluster);
         observed = cluster.monitor.observed;

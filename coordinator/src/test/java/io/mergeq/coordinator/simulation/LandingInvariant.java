@@ -2,6 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
@@ -29,6 +30,10 @@ final class LandingInvariant implements Invariant {
     public void checkCommittedEvent(QueueEvent event) {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
             order.add(accepted.spec().id());
+        } else if (event instanceof MainlineEvent.ChangeHeld held) {
+            order.remove(held.change());
+        } else if (event instanceof MainlineEvent.ChangeReleased released) {
+            order.add(released.change());
         } else if (event instanceof QueueEvent.ChangeMoved moved) {
             order.remove(moved.change());
             order.add(moved.before() == null ? order.size() : order.indexOf(moved.before()), moved.change());

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 /** Passes what the log commits, workers run and clients receive to every invariant. */
 final class Monitor {
     final Observations observed = new Observations();
-    private final List<Invariant> invariants = List.of(
+    private final List<Invariant> invariants = Lists.newArrayList(
             new DurabilityInvariant(observed),
             new LandingInvariant(observed),
             new BudgetInvariant(observed),
@@ -35,6 +36,10 @@ final class Monitor {
     Monitor(Environment environment) {
         this.environment = environment;
         environment.setAfterEvent(() -> checkInvariants(Invariant::checkState));
+    }
+
+    void addInvariant(Invariant invariant) {
+        invariants.add(invariant);
     }
 
     void checkInvariants(Consumer<Invariant> check) {

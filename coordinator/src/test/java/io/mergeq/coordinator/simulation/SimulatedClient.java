@@ -7,6 +7,7 @@ import io.mergeq.core.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,9 @@ final class SimulatedClient {
 
     void submitChange(ChangeId id, List<String> targets, @Nullable ChangeId parent, SimulationSpec simulation) {
         ChangeSpec spec = new ChangeSpec(id, "author", "", targets, 10, parent);
-        executeCommand(new Command.SubmitChange(new Submission(spec, simulation.toPayload(), "author", id.value())));
+        Payload payload =
+                cluster.remote == null ? simulation.toPayload() : GitPayloads.wrapPayload(simulation.toPayload());
+        executeCommand(new Command.SubmitChange(new Submission(spec, payload, "author", id.value())));
     }
 
     /** Repeats {@code command} until a coordinator accepts or rejects it. */
@@ -53,7 +56,7 @@ final class SimulatedClient {
                         id,
                         acknowledged,
                         minLandedCount,
-                        queue.findPendingChange(id) != null,
+                        queue.findUndecidedChange(id) != null,
                         Optional.ofNullable(service.getHistory().findChange(id))
                                 .map(change -> change.outcome().verdict()),
                         queue.getFinalCount(FinalState.LANDED)))),
@@ -90,7 +93,7 @@ final class SimulatedClient {
                 .callController(process, controller -> call.apply(controller.getQueueService()));
     }
 
-    private static void verifyRetryable(Throwable error) {
+    static void verifyRetryable(Throwable error) {
         if (!(error instanceof ServiceUnavailableException)) {
             throw new IllegalStateException("a request failed with an internal error", error);
         }

@@ -21,14 +21,25 @@ final class SimulatedCluster {
     final Consensus consensus;
     final Map<String, CoordinatorHost> coordinators = new TreeMap<>();
     final List<WorkerHost> workers = new ArrayList<>();
+    final List<Coroutine> coroutines = new ArrayList<>();
+
+    /** Null if the queue lands without a repository. */
+    final SimulatedRemote remote;
+
+    /** Runs when a lander's push arrives at the remote. */
+    Runnable pushListener = () -> {};
 
     /** Starts the coordinators, which write their snapshots in {@code directory}. */
-    SimulatedCluster(Environment environment, Path directory, int coordinatorCount, int budget) {
+    SimulatedCluster(Environment environment, Path directory, int coordinatorCount, int budget, boolean usesGit) {
         this.environment = environment;
         this.directory = directory;
         this.network = new Network(environment);
         this.monitor = new Monitor(environment);
         this.consensus = new Consensus(environment, network, monitor::recordCommit);
+        this.remote = usesGit ? new SimulatedRemote(environment) : null;
+        if (usesGit) {
+            monitor.addInvariant(new RemoteInvariant(monitor.observed, remote));
+        }
         List<String> nodeIds = IntStream.range(0, coordinatorCount)
                 .mapToObj(index -> "coordinator-" + index)
                 .toList();

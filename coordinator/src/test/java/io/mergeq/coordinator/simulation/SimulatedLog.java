@@ -93,6 +93,10 @@ final class SimulatedLog implements ReplicatedLog<Proposal> {
         return appliedCount;
     }
 
+    boolean isLeader() {
+        return ownTerm != null;
+    }
+
     boolean isLeaderIn(long termNumber) {
         return !process.isKilled() && ownTerm != null && ownTerm.number() == termNumber;
     }

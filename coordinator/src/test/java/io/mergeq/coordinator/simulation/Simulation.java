@@ -2,6 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.coordinator.storage.QueueStore;
@@ -26,30 +27,33 @@ final class Simulation {
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
 
-    private Simulation(Environment environment, Path directory) {
+    private Simulation(Environment environment, Path directory, boolean usesGit) {
         this.environment = environment;
         this.cluster = new SimulatedCluster(
                 environment,
                 directory,
                 environment.drawElement(List.of(1, 3, 3, 3, 5)),
-                environment.random.nextInt(1, RandomWorkload.MAX_BUDGET));
+                environment.random.nextInt(1, RandomWorkload.MAX_BUDGET),
+                usesGit);
         this.client = new SimulatedClient(cluster);
     }
 
     /** Runs {@code seed}, and throws an {@link AssertionError} that names it if an invariant is violated. */
-    static Result runSeed(long seed, Consumer<String> traceConsumer) {
+    static Result runSeed(long seed, boolean usesGit, Consumer<String> traceConsumer) {
         Environment environment = new Environment(seed, traceConsumer);
         try {
             Path directory = Files.createTempDirectory("mergeq-simulation");
+            Simulation simulation = new Simulation(environment, directory, usesGit);
             try {
-                return new Simulation(environment, directory).runPhases();
+                return simulation.runPhases();
             } finally {
+                simulation.cluster.coroutines.forEach(Coroutine::close);
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } catch (IOException | RuntimeException e) {
             throw new AssertionError(
-                    "seed %d failed at %d ms: %s (reproduce: tools/simulate-faults --seed %d)"
-                            .formatted(seed, environment.getNowMs(), e.getMessage(), seed),
+                    "seed %d failed at %d ms: %s (reproduce: tools/simulate-faults %s--seed %d)"
+                            .formatted(seed, environment.getNowMs(), e.getMessage(), usesGit ? "--git " : "", seed),
                     e);
         }
     }
@@ -58,6 +62,11 @@ final class Simulation {
         environment.random.ints(environment.random.nextInt(2, 5), 1, 7).forEach(cluster::addWorker);
         RandomWorkload workload = new RandomWorkload(cluster, client);
         FaultInjector faults = new FaultInjector(cluster);
+        // As in production, submissions are refused until the leader has read the remote.
+        while (!isMainlineRecorded()) {
+            verify(environment.getNowMs() < FAULT_PHASE_MS, "the mainline was not recorded");
+            environment.advanceTime(1_000);
+        }
         workload.scheduleRequests(FAULT_PHASE_MS);
         faults.scheduleFaults(FAULT_PHASE_MS);
         environment.advanceTime(FAULT_PHASE_MS);
@@ -78,14 +87,23 @@ final class Simulation {
                 environment.getEventCount(),
                 monitor.observed.mainline.size(),
                 monitor.observed.executions.size(),
-                faults.coverage);
+                Sets.union(faults.coverage, cluster.remote == null ? Set.of() : cluster.remote.coverage));
+    }
+
+    private boolean isMainlineRecorded() {
+        return cluster.remote == null
+                || cluster.remote
+                        .getRefs()
+                        .tip()
+                        .equals(cluster.monitor.getCommittedView().getMainline().getCommit());
     }
 
     private boolean isFinished() {
         QueueView queue = cluster.monitor.getCommittedView();
         return environment.getNowMs() > cluster.monitor.observed.faultsEndAtMs
                 && client.isIdle()
-                && queue.getPendingChanges().isEmpty()
+                && isMainlineRecorded()
+                && queue.getPendingAndHeldChanges().isEmpty()
                 && queue.getLedger().getChargedBuilds().isEmpty()
                 && queue.getLedger().getSessions().size() == cluster.workers.size()
                 && queue.getLedger().getSessions().stream().noneMatch(WorkerSession::suspected)

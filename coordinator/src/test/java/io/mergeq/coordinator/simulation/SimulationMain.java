@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,14 +11,16 @@ final class SimulationMain {
     private SimulationMain() {}
 
     public static void main(String[] arguments) {
-        if (!String.join(" ", arguments).matches("(--(seed|count) \\d{1,9})?")) {
-            System.err.println("usage: tools/simulate-faults [--count SEED_COUNT | --seed SEED]");
+        List<String> options = new ArrayList<>(List.of(arguments));
+        boolean usesGit = options.remove("--git");
+        if (!String.join(" ", options).matches("(--(seed|count) \\d{1,9})?")) {
+            System.err.println("usage: tools/simulate-faults [--git] [--count SEED_COUNT | --seed SEED]");
             System.exit(2);
         }
-        int value = arguments.length == 0 ? 10_000 : Integer.parseInt(arguments[1]);
-        List<Simulation.Result> results = List.of(arguments).contains("--seed")
-                ? List.of(Simulation.runSeed(value, System.out::println))
-                : runSeeds(value);
+        int value = options.isEmpty() ? 10_000 : Integer.parseInt(options.get(1));
+        List<Simulation.Result> results = options.contains("--seed")
+                ? List.of(Simulation.runSeed(value, usesGit, System.out::println))
+                : runSeeds(value, usesGit);
         System.out.printf(
                 Locale.ROOT,
                 "%,d seeds passed: %,d events, %,d builds, %,d landed changes, log hash %016x%n",
@@ -29,11 +32,11 @@ final class SimulationMain {
     }
 
     /** Runs seeds 1 to {@code seedCount} on all cores, starting them in ascending order. */
-    static List<Simulation.Result> runSeeds(int seedCount) {
+    static List<Simulation.Result> runSeeds(int seedCount, boolean usesGit) {
         AtomicLong lastSeed = new AtomicLong();
         return IntStream.range(0, seedCount)
                 .parallel()
-                .mapToObj(unused -> Simulation.runSeed(lastSeed.incrementAndGet(), line -> {}))
+                .mapToObj(unused -> Simulation.runSeed(lastSeed.incrementAndGet(), usesGit, line -> {}))
                 .toList();
     }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     @Test
     void promisesHoldUnderEveryFault() {
-        List<Simulation.Result> results = SimulationMain.runSeeds(100);
+        List<Simulation.Result> results = SimulationMain.runSeeds(100, /* usesGit= */ false);
 
         assertThat(results.stream().<Object>flatMap(result -> result.coverage().stream()))
                 .containsAll(List.of(FaultInjector.Fault.values()))
@@ -19,13 +21,24 @@ class SimulationTest {
     }
 
     @Test
-    void seedDeterminesTheRun() {
+    void promisesHoldOnTheRemoteUnderEveryFault() {
+        List<Simulation.Result> results = SimulationMain.runSeeds(40, /* usesGit= */ true);
+
+        assertThat(results.stream().<Object>flatMap(result -> result.coverage().stream()))
+                .containsAll(List.of(SimulatedRemote.Fault.values()));
+        assertThat(results.stream().mapToInt(Simulation.Result::landedCount).sum())
+                .isGreaterThan(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedDeterminesTheRun(boolean usesGit) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
 
-        assertThat(Simulation.runSeed(7, firstTrace::add))
-                .isEqualTo(Simulation.runSeed(7, secondTrace::add))
-                .isNotEqualTo(Simulation.runSeed(8, line -> {}));
+        assertThat(Simulation.runSeed(7, usesGit, firstTrace::add))
+                .isEqualTo(Simulation.runSeed(7, usesGit, secondTrace::add))
+                .isNotEqualTo(Simulation.runSeed(8, usesGit, line -> {}));
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
     }
 }

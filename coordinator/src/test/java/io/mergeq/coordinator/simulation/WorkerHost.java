@@ -48,6 +48,7 @@ final class WorkerHost implements Host, ActivityRecorder {
                 .forEach(execution -> execution.endAtMs = Math.min(execution.endAtMs, environment.getNowMs()));
         executions.clear();
         process = new SimulatedProcess(environment, name);
+        SimulatedExecutor executor = new SimulatedExecutor(process);
         worker = new Worker(
                 name,
                 slotCount,
@@ -55,7 +56,10 @@ final class WorkerHost implements Host, ActivityRecorder {
                         process,
                         environment.random,
                         new SimulatedTransport(cluster, process),
-                        new SimulatedExecutor(process),
+                        (request, deadlineMs, onStopped) -> executor.startBuild(
+                                cluster.remote == null ? request : GitPayloads.unwrapRequest(request),
+                                deadlineMs,
+                                onStopped),
                         this,
                         this::createSessionId));
         process.execute(() -> worker.start(storedSessions));

@@ -4,6 +4,9 @@ import static io.mergeq.replication.raft.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.mergeq.protocol.raft.RaftResponse;
+import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationException.Reason;
 import io.mergeq.replication.ReplicationStatus.Role;
@@ -83,6 +86,38 @@ class RestartTest extends ClusterFixture {
         assertStaleMajorityServesNothing();
         cluster.startAllNodes();
         cluster.assertConsistent();
+    }
+
+    @Test
+    void emptyNodeRefusesVotesWhileAVoterIsMissing() throws IOException {
+        String candidateId = startCluster(3).id();
+        String emptyId = cluster.listOtherIds(candidateId).get(0);
+        cluster.commitValues(10);
+        cluster.listOtherIds(candidateId).forEach(cluster::stopNode);
+        cluster.eraseDisk(emptyId);
+        ReplicatedLog<String> candidate = cluster.getNode(candidateId).log();
+        waitUntil(() -> candidate.findLeaderId().isEmpty());
+
+        ReplicatedLog<String> empty = cluster.startNode(emptyId).log();
+
+        RequestVoteRequest vote = RequestVoteRequest.newBuilder()
+                .setGroupId("group")
+                .setServerId(candidateId + ":1")
+                .setPeerId(emptyId + ":1")
+                .setPreVote(false)
+                .setTerm(100)
+                .setLastLogTerm(99)
+                .setLastLogIndex(1000)
+                .build();
+        RaftResponse response = RaftTransportGrpc.newBlockingStub(
+                        cluster.getNode(candidateId).transport().getPeerChannel(emptyId))
+                .withWaitForReady()
+                .call(RaftMessages.encodeRequest(emptyId, vote).toBuilder()
+                        .setSenderId(candidateId)
+                        .setSenderIncarnation(1L << 62)
+                        .build());
+        assertThat(response.getIsError()).isTrue();
+        assertThat(empty.getStatus().term()).isZero();
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.mergeq.verification.cluster;
 
-import io.mergeq.core.ledger.BuildKind;
 import static io.mergeq.verification.cluster.CheckException.requireTrue;
 
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.verification.cluster.WorkerRuns.FundedRun;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,0 +1,67 @@
+package io.mergeq.coordinator.simulation;
+
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.landing.Lander;
+import io.mergeq.coordinator.landing.LandingCheck;
+import io.mergeq.coordinator.landing.LandingQueue;
+import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.core.MainlineCommand;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.CompletionException;
+
+/** Runs the production {@link Lander} in one coordinator process, for as long as that believes that it leads. */
+final class SimulatedLander implements LandingQueue {
+    private static final long RETRY_DELAY_MS = 500;
+
+    final Coroutine coroutine;
+
+    private final QueueService service;
+    private final QueueStore store;
+    private final SimulatedLog log;
+    private final Lander lander;
+
+    SimulatedLander(SimulatedCluster cluster, CoordinatorHost host, InstantSource wallClock) {
+        coroutine = new Coroutine(host.getProcess());
+        service = host.controller.getQueueService();
+        store = host.store;
+        log = host.log;
+        lander = new Lander(
+                this,
+                new SimulatedRepository(cluster, host.getProcess(), coroutine),
+                wallClock,
+                Duration.ZERO,
+                LandingCheck.NONE,
+                () -> Long.toHexString(cluster.environment.random.nextLong()));
+        coroutine.start(this::runSteps);
+    }
+
+    @Override
+    public <T> T readState(LandingQueue.Reader<T> reader) {
+        return coroutine.awaitResult(service.readState(queue -> reader.readState(queue, store::findSubmission)));
+    }
+
+    @Override
+    public boolean executeCommand(MainlineCommand command) {
+        return coroutine.awaitResult(service.executeCommand(command)).isEmpty();
+    }
+
+    private void runSteps() {
+        while (true) {
+            if (!log.isLeader() || !runStep()) {
+                coroutine.awaitDelay(RETRY_DELAY_MS);
+            }
+        }
+    }
+
+    /** Returns whether the next step is due at once. */
+    private boolean runStep() {
+        try {
+            Lander.StepResult result = lander.runStep();
+            return result == Lander.StepResult.CONTINUE || result == Lander.StepResult.RESOLVED;
+        } catch (CompletionException e) {
+            SimulatedClient.verifyRetryable(e.getCause());
+            return false;
+        }
+    }
+}

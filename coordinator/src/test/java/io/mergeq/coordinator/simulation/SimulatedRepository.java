@@ -1,0 +1,148 @@
+package io.mergeq.coordinator.simulation;
+
+import com.google.common.collect.Iterables;
+import io.mergeq.coordinator.landing.LandingRepository;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.GitException;
+import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.IntentRemote;
+import io.mergeq.git.landing.RemoteRefs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One coordinator's access to the {@link SimulatedRemote}, over the network and through the production {@link IntentPusher}. */
+final class SimulatedRepository implements LandingRepository, IntentRemote {
+    private final SimulatedCluster cluster;
+    private final SimulatedRemote remote;
+    private final SimulatedProcess process;
+    private final Coroutine coroutine;
+    private final IntentPusher pusher = new IntentPusher(this);
+
+    SimulatedRepository(SimulatedCluster cluster, SimulatedProcess process, Coroutine coroutine) {
+        this.cluster = cluster;
+        this.remote = cluster.remote;
+        this.process = process;
+        this.coroutine = coroutine;
+    }
+
+    @Override
+    public String fetchMainline() throws GitException {
+        return readRefs().tip();
+    }
+
+    @Override
+    public String readFence() throws GitException {
+        return readRefs().fence();
+    }
+
+    @Override
+    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) {
+        List<String> commits = new ArrayList<>();
+        for (Submission change : changes) {
+            commits.add(remote.createCommit(
+                    Iterables.getLast(commits, tip),
+                    change.spec().id(),
+                    change.spec().targets(),
+                    commitTimeS));
+        }
+        return new ApplyResult(Iterables.getLast(commits, tip), commits, Set.of(), null);
+    }
+
+    @Override
+    public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) {
+        return commits.size();
+    }
+
+    @Override
+    public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException {
+        return pusher.finishIntent(intent, changes);
+    }
+
+    @Override
+    public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {
+        return pusher.abandonIntent(intent, reason);
+    }
+
+    @Override
+    public UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) {
+        return (current, rewriteConflicts) -> {
+            List<SimulatedRemote.Commit> commits = remote.listCommits(oldCommit, tip);
+            List<String> targets = commits.stream()
+                    .flatMap(commit -> commit.targets().stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            List<LandingIntent.Member> landedChanges = commits.stream()
+                    .filter(commit -> commit.change() != null)
+                    .map(commit -> new LandingIntent.Member(commit.change(), commit.id()))
+                    .toList();
+            return new MainlineUpdate(oldCommit, tip, false, targets, false, landedChanges, List.of());
+        };
+    }
+
+    @Override
+    public void requireSameRepository(String oldCommit, String tip) {
+        // There is only one repository.
+    }
+
+    @Override
+    public RemoteRefs readRefs() throws GitException {
+        return callRemote(() -> CompletableFuture.completedFuture(remote.getRefs()))
+                .orElseThrow(() -> new GitException("timeout"));
+    }
+
+    @Override
+    public boolean reproduceCommits(LandingIntent intent, List<Submission> changes) {
+        return createCommits(intent.baseCommit(), changes, intent.commitTimeS())
+                .tip()
+                .equals(intent.getTipCommit());
+    }
+
+    @Override
+    public Optional<FailedPush> pushLanding(LandingIntent intent, String branchRef) {
+        IntentOutcome.Kind kind = sendPush(() -> remote.landIntent(intent, getLandingFence(intent)))
+                .orElse(IntentOutcome.Kind.REMOTE_ERROR);
+        return kind == IntentOutcome.Kind.LANDED
+                ? Optional.empty()
+                : Optional.of(() -> new IntentOutcome(kind, "the push failed"));
+    }
+
+    @Override
+    public void pushAbandonment(LandingIntent intent) throws GitException {
+        if (!sendPush(() -> remote.replaceFence(intent.expectedFence(), intent.id() + " abandoned"))
+                .orElse(false)) {
+            throw new GitException("the push of the fence failed");
+        }
+    }
+
+    @Override
+    public boolean isLandingFence(LandingIntent intent, String fence) {
+        return fence.equals(getLandingFence(intent));
+    }
+
+    private static String getLandingFence(LandingIntent intent) {
+        return intent.id() + " landed";
+    }
+
+    private <T> Optional<T> sendPush(Supplier<T> push) {
+        return callRemote(() -> {
+            cluster.pushListener.run();
+            return remote.receivePush(push);
+        });
+    }
+
+    /** Returns empty after a timeout. */
+    private <T> Optional<T> callRemote(Supplier<CompletableFuture<T>> handler) {
+        return coroutine.awaitResult(cluster.network
+                .callServer(process, remote.process, handler)
+                .handle((result, error) -> Optional.ofNullable(result)));
+    }
+}
