@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.mergeq.cli.cluster.ClusterReport;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.CommandResult;
+import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.git.testing.TestRemote;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what the commands of a running cluster can reach, using only that cluster's own files and processes. */
 class SandboxIT {
@@ -41,6 +43,27 @@ class SandboxIT {
             echo finished
             """;
 
+    /** Each tool prints "generating" or "Downloaded from" unless its cache has the result. */
+    private static final Map<String, String> PROJECT_FILES = Map.of(
+            "Makefile", "$(HOME)/cached:\n\t@echo make is generating; git log >$@\n",
+            "WORKSPACE", "",
+            ".bazelrc", "common --noenable_bzlmod --experimental_repository_disable_download\n",
+            "BUILD", "load('rule.bzl', 'generate')\ngenerate(name = 'file')\n",
+            "rule.bzl", """
+            def generate_file(context):
+                output = context.actions.declare_file("output")
+                context.actions.run_shell(outputs = [output], command = "echo bazel is generating | tee " + output.path)
+                return DefaultInfo(files = depset([output]))
+            generate = rule(generate_file)
+            """,
+            "repository/a/parent/1/parent-1.pom", """
+            <project><modelVersion>4.0.0</modelVersion><packaging>pom</packaging>
+              <groupId>a</groupId><artifactId>parent</artifactId><version>1</version></project>""",
+            "pom.xml", """
+            <project><modelVersion>4.0.0</modelVersion><artifactId>child</artifactId>
+              <parent><groupId>a</groupId><artifactId>parent</artifactId><version>1</version></parent>
+              <repositories><repository><id>central</id><url>file:repository</url></repository></repositories></project>""");
+
     private static final int UNCONFINED_ACCESS_COUNT = 18;
 
     private final Path directory;
@@ -60,27 +83,17 @@ class SandboxIT {
         PrivateFiles.replaceFile(directory.resolve("home/.ssh/key"), "key");
         PrivateFiles.replaceFile(directory.resolve("cluster/worker-1/data/builds/1/file"), "another build");
         remote.pushToMainline(Map.of("access.sh", ACCESS_SCRIPT));
-        remote.createBranch("change", Map.of("Makefile", "all: $(HOME)/cached\n$(HOME)/cached:\n\tgit log >$@\n"));
+        remote.createBranch("change", Map.of("file", "text\n"));
         if (switchesAccount) {
             switchToOrdinaryAccount();
         }
         String accessCommand = "(script=$PWD/access.sh; cd '%s' && sh \"$script\" '%s'".formatted(results, directory);
         try {
-            ClusterReport report = runMergeq(
-                            "cluster",
-                            "up",
-                            "--json",
-                            "--data-dir",
-                            directory.resolve("cluster"),
-                            "--coordinators=1",
-                            "--workers=1",
-                            "--budget=1",
-                            "--repository=" + remote.getUrl(),
-                            "--sandbox=" + sandbox,
-                            "--sandbox-write=" + results,
-                            "--build-command=" + accessCommand + " >build) && make",
-                            "--target-command=" + accessCommand + " >target)")
-                    .parseJson(ClusterReport.class);
+            ClusterReport report = startCluster(
+                    "--sandbox=" + sandbox,
+                    "--sandbox-write=" + results,
+                    "--build-command=" + accessCommand + " >build)",
+                    "--target-command=" + accessCommand + " >target)");
             Files.write(
                     results.resolve("pids"),
                     report.nodes().stream()
@@ -97,9 +110,35 @@ class SandboxIT {
                     .endsWith("finished")
                     .hasSize(1 + (sandbox.equals("none") ? UNCONFINED_ACCESS_COUNT : 0));
         }
-        assertThat(directory.resolve(sandbox.equals("none") ? "home/cached" : "cluster/worker-1/data/cache/cached"))
-                .content()
-                .contains("Initial commit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void makeMavenAndBazelFindTheirCachesInTheNextBuild(boolean switchesAccount) throws IOException {
+        List.of("make", "mvn", "bazel").forEach(InstalledPrograms::requireProgram);
+        remote.pushToMainline(PROJECT_FILES);
+        remote.pushToMainline(Map.of("build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
+        remote.createBranch("cold", Map.of("cold", "text\n"));
+        remote.createBranch("warm", Map.of("warm", "text\n"));
+        if (switchesAccount) {
+            switchToOrdinaryAccount();
+        }
+        String configFlag = "--config=" + directory.resolve("cluster/client.yaml");
+        String[] coldOutput = {"make is generating", "Downloaded from central", "bazel is generating"};
+        try {
+            startCluster("--build-command=make && mvn --batch-mode validate && sh build.sh");
+
+            runMergeq("submit", configFlag, "--ref=cold", "--wait");
+            runMergeq("submit", configFlag, "--ref=warm", "--id=warm", "--wait");
+
+            assertThat(runMergeq("logs", configFlag, "--build=b1").standardOutput())
+                    .contains(coldOutput);
+            assertThat(runMergeq("logs", configFlag, "warm").standardOutput())
+                    .contains("//:file up-to-date")
+                    .doesNotContain(coldOutput);
+        } finally {
+            CommandProcess.runMergeq("cluster", "down", "--data-dir", directory.resolve("cluster"));
+        }
     }
 
     @Test
@@ -140,6 +179,20 @@ class SandboxIT {
             assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
                     .contains("No permissions", "bubblewrap", "--sandbox none");
         }
+    }
+
+    private ClusterReport startCluster(String... flags) {
+        Stream<Object> arguments = Stream.of(
+                "cluster",
+                "up",
+                "--json",
+                "--data-dir",
+                directory.resolve("cluster"),
+                "--coordinators=1",
+                "--workers=1",
+                "--budget=1",
+                "--repository=" + remote.getUrl());
+        return runMergeq(Stream.concat(arguments, Stream.of(flags)).toArray()).parseJson(ClusterReport.class);
     }
 
     /** Gives the test's directory, with a copy of the program, to the account {@code nobody}. */
