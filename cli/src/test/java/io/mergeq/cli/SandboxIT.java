@@ -126,7 +126,9 @@ class SandboxIT {
         String configFlag = "--config=" + directory.resolve("cluster/client.yaml");
         String[] coldOutput = {"make is generating", "Downloaded from central", "bazel is generating"};
         try {
-            startCluster("--build-command=make && mvn --batch-mode validate && sh build.sh");
+            // By default, conda-forge's Bazel writes to its own installation.
+            startCluster("--build-command=bazel() { command bazel --output_user_root=\"$HOME/bazel\" \"$@\"; };"
+                    + " make && mvn --batch-mode validate && . ./build.sh");
 
             runMergeq("submit", configFlag, "--ref=cold", "--wait");
             runMergeq("submit", configFlag, "--ref=warm", "--id=warm", "--wait");
