@@ -21,7 +21,7 @@ final class BranchSubmissionManager {
     }
 
     SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
-        SubmissionLog.Entry lastEntry = new SubmissionLog().getLastEntry();
+        SubmissionLog.Entry lastEntry = state.submissionLog.getLastEntry();
         return new SubmissionLog.Read(
                 lastEntry,
                 lastEntry.sharesLog(knownEntry)

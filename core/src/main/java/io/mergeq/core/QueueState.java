@@ -11,6 +11,7 @@ import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class QueueState implements QueueView {
     final DependencyGraph graph = new DependencyGraph();
     final SlotLedger ledger = new SlotLedger();
+    final SubmissionLog submissionLog = new SubmissionLog();
     final AttributionState attribution = new AttributionState();
     final MainlineState mainline = new MainlineState(attribution);
 
@@ -200,11 +202,13 @@ final class QueueState implements QueueView {
 
     void addPendingSubmission(Submission submission) {
         pendingSubmissions.put(submission.spec().id(), submission);
+        submissionLog.appendEdit(submission.spec().id(), submission);
         pendingSubmissionBytes += HeapSizes.estimateBytes(submission);
     }
 
     Submission removePendingSubmission(ChangeId id) {
         Submission submission = Objects.requireNonNull(pendingSubmissions.remove(id));
+        submissionLog.appendEdit(id, null);
         pendingSubmissionBytes -= HeapSizes.estimateBytes(submission);
         return submission;
     }

@@ -68,6 +68,7 @@ public final class ChangeApplier {
         String tree = mirror.readTreeId(tip);
         List<String> commits = new ArrayList<>();
         Set<ChangeId> emptyChanges = new HashSet<>();
+        Set<ChangeId> restoringChanges = new HashSet<>();
         for (BuildRequest.TreeChange treeChange : changes) {
             ChangeId id = treeChange.id();
             GitChange change = GitChange.fromPayload(treeChange.payload());
@@ -90,17 +91,20 @@ public final class ChangeApplier {
             if (!merge.clean()) {
                 String conflict = new ConflictDescriber(mirror, merger)
                         .describeConflict(tip, bases, change.commit(), merge.conflictingPaths());
-                return new ApplyResult(tip, commits, emptyChanges, new ApplyResult.Failure(id, conflict));
+                return new ApplyResult(
+                        tip, commits, emptyChanges, restoringChanges, new ApplyResult.Failure(id, conflict));
             }
             if (merge.tree().equals(tree)) {
                 emptyChanges.add(id);
+            } else if (!restoration.restoredBases().isEmpty()) {
+                restoringChanges.add(id);
             }
             tree = merge.tree();
             List<String> parents = options.mergesCommits() ? List.of(tip, change.commit()) : List.of(tip);
             tip = writer.writeCommit(tree, parents, message.author(), commitTimeS, message.text());
             commits.add(tip);
         }
-        return new ApplyResult(tip, commits, emptyChanges, null);
+        return new ApplyResult(tip, commits, emptyChanges, restoringChanges, null);
     }
 
     /** Merges the landed commits of the branch again if they have been reverted, as {@code git merge} would. */

@@ -65,7 +65,10 @@ public record GitChange(
         try {
             return switch (payload.type()) {
                 case PAYLOAD_TYPE -> GitChangeProto.GitChange.parseFrom(payload.binaryData());
-                case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.decodeChange(payload.data());
+                case TextPayloadCodec.PAYLOAD_TYPE ->
+                    payload.getBinaryLength() > 0
+                            ? GitChangeProto.GitChange.parseFrom(payload.binaryData())
+                            : TextPayloadCodec.decodeChange(payload.data());
                 default ->
                     throw new IllegalArgumentException(
                             "expected a payload of type " + PAYLOAD_TYPE + ", got " + payload.type());
@@ -76,13 +79,14 @@ public record GitChange(
     }
 
     public static Payload createPayload(GitChangeProto.GitChange change) {
-        return new Payload(PAYLOAD_TYPE, change.toByteArray(), List.of());
+        return new Payload(PAYLOAD_TYPE, "", change.toByteArray(), List.of());
     }
 
     /** Returns the part of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
     public static Payload removeAnalysis(Payload payload) {
         return switch (payload.type()) {
-            case PAYLOAD_TYPE -> fromPayload(payload).toPayload();
+            case PAYLOAD_TYPE ->
+                TextPayloadCodec.encodeForWorker(fromPayload(payload).toProto().build());
             case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.removeAnalysis(payload);
             default -> payload;
         };

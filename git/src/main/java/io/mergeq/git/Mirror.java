@@ -39,7 +39,7 @@ public final class Mirror {
     private final CompleteCommits completeCommits;
     private final CloneRefs cloneRefs = new CloneRefs(this);
     private final SubmoduleMirrors submodules;
-    private final ReentrantLock mainlineLock = new ReentrantLock(true);
+    private final ReentrantLock mainlineLock;
 
     private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout) {
         this.directory = directory;
@@ -51,6 +51,20 @@ public final class Mirror {
         this.maintenance = new MirrorMaintenance(addDamageDetection(uncheckedGit), files, directory);
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
+        this.mainlineLock = new ReentrantLock(true);
+    }
+
+    private Mirror(Mirror other, Git uncheckedGit) {
+        this.directory = other.directory;
+        this.files = other.files;
+        this.uncheckedGit = uncheckedGit;
+        this.repair = other.repair;
+        this.scheduler = other.scheduler;
+        this.completeCommits = other.completeCommits;
+        this.maintenance = other.maintenance;
+        this.stallDetector = other.stallDetector;
+        this.submodules = other.submodules;
+        this.mainlineLock = other.mainlineLock;
     }
 
     /**
@@ -68,6 +82,11 @@ public final class Mirror {
         mirror.files.deleteLocks();
         mirror.repair.repairFiles();
         return mirror;
+    }
+
+    /** Returns a view of this mirror whose commands get a third of the usual share of a busy CPU. */
+    public Mirror withLowPriority() {
+        return new Mirror(this, uncheckedGit.withCommandPrefix(List.of("nice", "-n", "5")));
     }
 
     public Path getDirectory() {

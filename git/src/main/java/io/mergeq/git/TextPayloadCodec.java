@@ -44,13 +44,17 @@ public final class TextPayloadCodec {
                 Strings.emptyToNull(analysis.getPin()),
                 Strings.emptyToNull(analysis.getAllTargetsReason()),
                 new JsonGraphEdit(analysis.getEditedTargetsList(), newInputs, analysis.getGraphUnknown()));
-        String text = String.join(
-                "\n",
-                (change.getCommit() + " " + String.join(" ", change.getLandedCommitsList())).strip(),
-                String.join(" ", change.getBaseCommitsList()),
-                change.getBranch(),
-                MAPPER.valueToTree(json).toString());
-        return new Payload(PAYLOAD_TYPE, text, List.of());
+        return new Payload(PAYLOAD_TYPE, formatLines(change) + "\n" + MAPPER.valueToTree(json), List.of());
+    }
+
+    /** Holds {@code change} both as a message and as the lines that a worker of release 0.2 reads. */
+    static Payload encodeForWorker(GitChangeProto.GitChange change) {
+        return new Payload(PAYLOAD_TYPE, formatLines(change), change.toByteArray(), List.of());
+    }
+
+    private static String formatLines(GitChangeProto.GitChange change) {
+        String commits = change.getCommit() + " " + String.join(" ", change.getLandedCommitsList());
+        return commits.strip() + "\n" + String.join(" ", change.getBaseCommitsList()) + "\n" + change.getBranch();
     }
 
     static GitChangeProto.GitChange decodeChange(String text) throws IOException {

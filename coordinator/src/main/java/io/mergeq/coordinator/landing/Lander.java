@@ -2,14 +2,12 @@ package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Range;
 import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
@@ -25,7 +23,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +52,7 @@ public final class Lander {
     private final LandingQueue queue;
     private final LandingRepository repository;
     private final MainlineRecorder recorder;
+    private final MemberSelector selector;
     private final InstantSource clock;
     private final Duration minPushInterval;
     private final LandingCheck check;
@@ -96,6 +94,7 @@ public final class Lander {
             Supplier<String> intentIds) {
         this.queue = queue;
         this.repository = repository;
+        this.selector = new MemberSelector(queue, repository, bisection);
         this.recorder = new MainlineRecorder(queue, repository);
         this.clock = clock;
         this.minPushInterval = minPushInterval;
@@ -169,55 +168,11 @@ public final class Lander {
     }
 
     private void beginLanding(String tip, List<Submission> changes) throws GitException {
-        Set<ChangeId> overtakenIds = OvertakenChanges.findChanges(queue, changes);
-        if (!overtakenIds.isEmpty() && canWidenTargets()) {
-            overtakenIds.forEach(id -> queue.executeCommand(new MainlineCommand.WidenTargets(id, tip)));
-            return;
-        }
         long commitTimeS = clock.instant().getEpochSecond();
-        ApplyResult result = repository.createCommits(tip, changes, commitTimeS);
-        List<LandingIntent.Member> members = IntStream.range(
-                        0, repository.countCoveredCommits(tip, result.commits(), changes))
-                .mapToObj(index -> new LandingIntent.Member(
-                        changes.get(index).spec().id(), result.commits().get(index)))
-                // Failing an empty change would fail its stack children, so it lands as an empty commit if it has any.
-                .takeWhile(member -> !result.emptyChanges().contains(member.change()) || hasChild(member.change()))
-                .toList();
-        if (members.isEmpty()) {
-            handleUnlandableChange(changes.get(0).spec().id(), tip, result);
-        } else {
+        List<LandingIntent.Member> members = selector.selectMembers(tip, changes, commitTimeS);
+        if (!members.isEmpty()) {
             checkedIntent = new LandingIntent(intentIds.get(), tip, repository.readFence(), commitTimeS, members);
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
-        }
-    }
-
-    private boolean canWidenTargets() {
-        return queue.readState((view, submissions) -> view.getRulesVersion()) >= RulesVersion.V2;
-    }
-
-    private boolean hasChild(ChangeId parent) {
-        return queue.readState((view, submissions) -> view.getPendingAndHeldChanges().stream()
-                .anyMatch(change -> parent.equals(change.getSpec().parent())));
-    }
-
-    /** Handles only the first change of {@code result}, because the problem of a later one may end with an earlier one. */
-    private void handleUnlandableChange(ChangeId change, String tip, ApplyResult result) {
-        if (result.commits().isEmpty()) {
-            rejectChange(
-                    change,
-                    tip,
-                    FailureReason.MERGE_CONFLICT,
-                    Objects.requireNonNull(result.failure()).message());
-        } else if (result.emptyChanges().contains(change)) {
-            rejectChange(change, tip, FailureReason.EMPTY_DIFF, ApplyResult.EMPTY_DIFF_MESSAGE);
-        } else if (!canWidenTargets()) {
-            rejectChange(
-                    change,
-                    tip,
-                    FailureReason.MERGE_CONFLICT,
-                    "it now affects targets that were not built; submit it again");
-        } else {
-            queue.executeCommand(new MainlineCommand.WidenTargets(change, tip));
         }
     }
 
@@ -257,15 +212,10 @@ public final class Lander {
             if (!bisection.recordDecline(changes.get(0))) {
                 return StepResult.BACK_OFF;
             }
-            rejectChange(changes.get(0), intent.baseCommit(), FailureReason.PUSH_REJECTED, outcome.message());
+            selector.rejectChange(changes.get(0), intent.baseCommit(), FailureReason.PUSH_REJECTED, outcome.message());
             return StepResult.RESOLVED;
         }
         return StepResult.CONTINUE;
-    }
-
-    private void rejectChange(ChangeId change, String tip, FailureReason reason, String message) {
-        queue.executeCommand(new MainlineCommand.RejectChange(change, tip, reason, message));
-        bisection.recordResolution(1);
     }
 
     private void requestDueRecheck(@Nullable MainlineBreakage breakage) {

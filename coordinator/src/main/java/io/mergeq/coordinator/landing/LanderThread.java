@@ -3,6 +3,7 @@ package io.mergeq.coordinator.landing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.loop.Backoff;
 import io.mergeq.replication.ReplicationStatus;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ public final class LanderThread implements AutoCloseable {
     private final QueueService service;
     private final Lander lander;
     private final Thread thread = new Thread(this::runSteps, "mergeq-lander");
-    private long backoffMs = MIN_BACKOFF_MS;
+    private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
 
     private LanderThread(QueueService service, Lander lander) {
         this.service = service;
@@ -67,9 +68,9 @@ public final class LanderThread implements AutoCloseable {
         long eventSequence = service.getHistory().getLastEventSequence();
         switch (lander.runStep()) {
             case CONTINUE -> {}
-            case RESOLVED -> backoffMs = MIN_BACKOFF_MS;
+            case RESOLVED -> backoff.resetDelay();
             case WAIT_FOR_EVENT -> {
-                backoffMs = MIN_BACKOFF_MS;
+                backoff.resetDelay();
                 Thread.sleep(MIN_IDLE_DELAY_MS);
                 service.awaitEventAfter(eventSequence, Lander.POLL_INTERVAL).get();
             }
@@ -78,7 +79,6 @@ public final class LanderThread implements AutoCloseable {
     }
 
     private void backOff() throws InterruptedException {
-        Thread.sleep(backoffMs);
-        backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+        Thread.sleep(backoff.takeDelayMs());
     }
 }

@@ -73,7 +73,7 @@ public final class BranchService implements AutoCloseable {
             Mirror mirror,
             TargetAnalyzer targets,
             CommitOptions commitOptions) {
-        BranchService branches = new BranchService(config, service, mirror, targets, commitOptions);
+        BranchService branches = new BranchService(config, service, mirror.withLowPriority(), targets, commitOptions);
         Future<?> unused = branches.maintenanceExecutor.scheduleWithFixedDelay(
                 branches::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return branches;

@@ -72,9 +72,11 @@ class SizeLimitTest {
         var message = change.toProto()
                 .setAnalysis(GitChangeProto.Analysis.newBuilder().setPin("pin"))
                 .build();
-        Payload expected = textPayload
-                ? new Payload("git/1", "a".repeat(40) + "\n" + "b".repeat(40) + "\nbranch", List.of())
-                : change.toPayload();
+        Payload expected = new Payload(
+                "git/1",
+                "a".repeat(40) + "\n" + "b".repeat(40) + "\nbranch",
+                textPayload ? new byte[0] : change.toPayload().binaryData(),
+                List.of());
         var unused = follower.executeCommand(createSubmission(
                 "c1", textPayload ? TextPayloadCodec.encodeChange(message) : GitChange.createPayload(message)));
         VirtualWorker worker = cluster.addWorker("worker", 1);

@@ -54,6 +54,18 @@ class LandedContentTest {
     }
 
     @Test
+    void landsNoRevertedContentThatOldWorkerOmitted() throws IOException {
+        String feature = landFeatureAndSubmitRevert();
+        branches.buildAndLand("revert");
+        queue.hasOldWorker = true;
+
+        branches.submitNewBranch("again", feature, Map.of("y/fix", "fix"));
+        branches.buildAndLand("again");
+
+        queue.assertFailed("again", FailureReason.MERGE_CONFLICT, "content that was not built");
+    }
+
+    @Test
     void reportsConflictIfRevertedFeatureWasReplaced() throws IOException {
         String feature = landFeatureAndSubmitRevert();
         branches.buildAndLand("revert");

@@ -66,6 +66,8 @@ final class LandingFixture implements LandingQueue {
     LandingOptions options = LandingOptions.DEFAULT;
 
     LandingCheck check = LandingCheck.NONE;
+
+    boolean hasOldWorker;
     private final Path directory;
 
     private final Mirror workerMirror;
@@ -248,9 +250,10 @@ final class LandingFixture implements LandingQueue {
         request.targets().stream()
                 .filter(target -> !target.equals(ChangeSpec.ALL_TARGETS))
                 .forEach(arguments::add);
-        return BuildReport.of(
+        BuildReport report = BuildReport.of(
                 workerMirror.getGit().runUnchecked("", arguments).exitStatus() == 0
                         ? BuildResult.FAILED
                         : BuildResult.PASSED);
+        return hasOldWorker ? report : result.addRestorationMessage(request, report);
     }
 }

@@ -19,7 +19,7 @@ final class GitPayloads {
         Payload git = new GitChange("topic", COMMIT_ID, List.of(COMMIT_ID))
                 .withSubmission("", simulated.type(), simulated.data())
                 .toPayload();
-        return new Payload(git.type(), git.binaryData(), simulated.references());
+        return new Payload(git.type(), "", git.binaryData(), simulated.references());
     }
 
     /** Returns {@code request} without its repository. A build of the mainline alone passes. */

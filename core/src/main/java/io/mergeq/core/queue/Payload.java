@@ -5,7 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Input for the build executor, opaque to the queue and unreachable from a {@code QueueView}. It is text or binary. */
+/** Input for the build executor, opaque to the queue and unreachable from a {@code QueueView}.  */
 public final class Payload {
     private static final byte[] NO_BYTES = {};
 
@@ -18,14 +18,10 @@ public final class Payload {
         this(type, data, NO_BYTES, references);
     }
 
-    public Payload(String type, byte[] binaryData, List<ChangeId> references) {
-        this(type, "", binaryData.clone(), references);
-    }
-
-    private Payload(String type, String data, byte[] binaryData, List<ChangeId> references) {
+    public Payload(String type, String data, byte[] binaryData, List<ChangeId> references) {
         this.type = type;
         this.data = data;
-        this.binaryData = binaryData;
+        this.binaryData = binaryData.length == 0 ? NO_BYTES : binaryData.clone();
         this.references = List.copyOf(references);
     }
 
@@ -34,7 +30,6 @@ public final class Payload {
         return type;
     }
 
-    /** Returns the text, which is empty for a binary payload. */
     public String data() {
         return data;
     }

@@ -26,10 +26,11 @@ public final class ChangeCodec {
     }
 
     public static Payload decodePayload(TypesProto.Payload message) {
-        List<ChangeId> references = decodeIds(message.getReferencesList());
-        return message.getBinaryData().isEmpty()
-                ? new Payload(message.getType(), message.getData(), references)
-                : new Payload(message.getType(), message.getBinaryData().toByteArray(), references);
+        return new Payload(
+                message.getType(),
+                message.getData(),
+                message.getBinaryData().toByteArray(),
+                decodeIds(message.getReferencesList()));
     }
 
     static TypesProto.Submission encodeSubmission(Submission submission) {

@@ -105,15 +105,15 @@ final class BuildRunner {
             return failure.toBuildReport();
         }
         Set<ChangeId> diverged = ModifiedPaths.findDivergedChanges(mirror.getGit(), request, applied.commits());
-        if (diverged.isEmpty()) {
-            return buildCommit(request, applied.tip(), request.targets(), control, log);
+        List<String> targets = request.targets();
+        if (!diverged.isEmpty()) {
+            log.writeNote("these changes modify other paths than at their submission: " + diverged);
+            targets = diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : targets;
         }
-        log.writeNote("these changes modify other paths than at their submission: " + diverged);
-        List<String> targets =
-                diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : request.targets();
-        BuildReport report = buildCommit(request, applied.tip(), targets, control, log);
+        BuildReport report =
+                applied.addRestorationMessage(request, buildCommit(request, applied.tip(), targets, control, log));
         // A named target would blame the head, although a diverged dependency may have broken it.
-        return createReport(report.result(), report.message());
+        return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }
 
     private BuildReport buildCommit(

@@ -1,0 +1,87 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.Build;
+import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.GitException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Creates the commits of an intent, and keeps out of it each change whose commit is not what its builds tested. */
+record MemberSelector(LandingQueue queue, LandingRepository repository, PrefixBisection bisection) {
+    /** Returns a prefix of {@code changes}. If that is empty, it has failed a change or requested new builds of one. */
+    List<LandingIntent.Member> selectMembers(String tip, List<Submission> changes, long commitTimeS)
+            throws GitException {
+        Set<ChangeId> overtakenIds = OvertakenChanges.findChanges(queue, changes);
+        if (!overtakenIds.isEmpty() && canWidenTargets()) {
+            overtakenIds.forEach(id -> queue.executeCommand(new MainlineCommand.WidenTargets(id, tip)));
+            return List.of();
+        }
+        ApplyResult result = repository.createCommits(tip, changes, commitTimeS);
+        int coveredCount = repository.countCoveredCommits(tip, result.commits(), changes);
+        List<LandingIntent.Member> members = IntStream.range(0, coveredCount)
+                .mapToObj(index -> new LandingIntent.Member(
+                        changes.get(index).spec().id(), result.commits().get(index)))
+                // Failing an empty change would fail its stack children, so it lands as an empty commit if it has any.
+                .takeWhile(member -> !result.emptyChanges().contains(member.change()) || hasChild(member.change()))
+                .takeWhile(member -> !result.restoringChanges().contains(member.change())
+                        || hasPassedWithRestoration(member.change()))
+                .toList();
+        if (members.isEmpty()) {
+            handleUnlandableChange(changes.get(0).spec().id(), tip, result, coveredCount > 0);
+        }
+        return members;
+    }
+
+    /** Handles only the first change of {@code result}, because the problem of a later one may end with an earlier one. */
+    private void handleUnlandableChange(ChangeId change, String tip, ApplyResult result, boolean covered) {
+        if (result.commits().isEmpty()) {
+            rejectChange(
+                    change,
+                    tip,
+                    FailureReason.MERGE_CONFLICT,
+                    Objects.requireNonNull(result.failure()).message());
+        } else if (result.emptyChanges().contains(change)) {
+            rejectChange(change, tip, FailureReason.EMPTY_DIFF, ApplyResult.EMPTY_DIFF_MESSAGE);
+        } else if (!covered && canWidenTargets()) {
+            queue.executeCommand(new MainlineCommand.WidenTargets(change, tip));
+        } else {
+            // Only a cluster with a node of release 0.2 gets here.
+            rejectChange(
+                    change,
+                    tip,
+                    FailureReason.MERGE_CONFLICT,
+                    "it would land content that was not built; rebase it and submit it again");
+        }
+    }
+
+    void rejectChange(ChangeId change, String tip, FailureReason reason, String message) {
+        queue.executeCommand(new MainlineCommand.RejectChange(change, tip, reason, message));
+        bisection.recordResolution(1);
+    }
+
+    private boolean canWidenTargets() {
+        return queue.readState((view, submissions) -> view.getRulesVersion()) >= RulesVersion.V2;
+    }
+
+    private boolean hasChild(ChangeId parent) {
+        return queue.readState((view, submissions) -> view.getPendingAndHeldChanges().stream()
+                .anyMatch(change -> parent.equals(change.getSpec().parent())));
+    }
+
+    private boolean hasPassedWithRestoration(ChangeId id) {
+        return queue.readState((view, submissions) -> Stream.ofNullable(view.findPendingChange(id))
+                .flatMap(change -> change.getConclusiveBuilds().stream())
+                .filter(Build::isEligibleForLanding)
+                .flatMap(build -> Stream.ofNullable(build.getRecord().completion()))
+                .anyMatch(completion -> completion.report().message().equals(ApplyResult.RESTORATION_MESSAGE)));
+    }
+}
