@@ -57,6 +57,10 @@ package io.mergeq.planner;
  * @param probeConflictWeight x
  * @param maxFirstProbeRisk x
  * @param maxIntermittentOdds x
+ * @param timingExponent x
+ * @param minCriticality x
+ * @param poolSuspicionWeight x
+ * @param poolSaturation x
  */
 public record PlannerParameters(
         double baseRate,
@@ -111,7 +115,11 @@ public record PlannerParameters(
         double sweepPeriod,
         double probeConflictWeight,
         double maxFirstProbeRisk,
-        double maxIntermittentOdds) {
+        double maxIntermittentOdds,
+        double timingExponent,
+        double minCriticality,
+        double poolSuspicionWeight,
+        double poolSaturation) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
             /* baseRate= */ 0.32,
             /* tailRate= */ 7.2,
@@ -144,9 +152,9 @@ public record PlannerParameters(
             /* conflictWeight= */ 0.84,
             /* falseAlarmWeight= */ 0.16,
             /* probeWeight= */ 0.95,
-            /* poolWeight= */ 0.00076,
-            /* maxProbeRisk= */ 0.25,
-            /* maxPooledChangeRisk= */ 0,
+            /* poolWeight= */ 0.4,
+            /* maxProbeRisk= */ 0.5,
+            /* maxPooledChangeRisk= */ 0.03,
             /* minSlotPrice= */ 0.12,
             /* maxSlotPrice= */ 8.8,
             /* reserveShare= */ 0.017,
@@ -164,6 +172,10 @@ public record PlannerParameters(
             /* descendantWasteRate= */ 0.24,
             /* sweepPeriod= */ 0.08,
             /* probeConflictWeight= */ 0.49,
-            /* maxFirstProbeRisk= */ 0.0023,
-            /* maxIntermittentOdds= */ 0.15);
+            /* maxFirstProbeRisk= */ 0.15,
+            /* maxIntermittentOdds= */ 0.15,
+            /* timingExponent= */ 1,
+            /* minCriticality= */ 0,
+            /* poolSuspicionWeight= */ 0.3,
+            /* poolSaturation= */ 2);
 }

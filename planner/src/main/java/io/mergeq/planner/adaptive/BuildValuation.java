@@ -41,6 +41,7 @@ final class BuildValuation {
     BuildValuation(Head head, Head[] dependencies, DelayCostModel costs, PlannerParameters parameters, long nowMs) {
         this.head = head;
         this.parameters = parameters;
+        head.conflictDetection = 0;
         ChangeBelief belief = head.belief;
         double scaleMs = costs.getTimeScaleMs();
         // The probability that the head is neither withdrawn nor failed with its stack parent.
@@ -51,12 +52,13 @@ final class BuildValuation {
         this.informationRate =
                 relevance * costs.getInformationRate(head, finishMs + parameters.informationLookahead() * scaleMs);
 
+        head.informationRate = informationRate;
         double suspicion = parameters.suspicionWeight() * Bounds.min(head.blame, 1 - head.blame);
         double defect = belief.getUntestedDefectProbability();
-        this.isUncertain = !head.rejectable && suspicion + defect + head.conflictRisk > MIN_UNCERTAINTY;
+        this.isUncertain = !head.rejectable && suspicion + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
         this.defectUncertainty = isUncertain ? defect + suspicion * (1 - belief.getConflictBlameShare()) : 0;
         this.conflictUncertainty = isUncertain
-                ? parameters.conflictWeight() * (head.conflictRisk + suspicion * belief.getConflictBlameShare())
+                ? parameters.conflictWeight() * (belief.getUntestedConflictProbability() + suspicion * belief.getConflictBlameShare())
                 : 0;
         this.soundProbability = belief.getSoundProbability();
         this.flakeProbability = belief.getFlakeProbability();
@@ -103,8 +105,8 @@ final class BuildValuation {
     double getProbeValue(ProbeDesign probe) {
         double revealed = getRevealedProbability(
                         probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage())
-                + parameters.poolWeight() * probe.pooledRisk() * Bounds.max(0, probe.clarity() - conflictDetection);
-        return parameters.probeWeight() * revealed * informationRate;
+                ;
+ return parameters.probeWeight() * revealed * informationRate + parameters.poolWeight() * probe.pooledValue() * probe.clarity() * head.getLandProbability();
     }
 
     /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
@@ -118,6 +120,7 @@ final class BuildValuation {
         defectDetection = Bounds.max(defectDetection, clarity);
         conflictDetection = Bounds.max(conflictDetection, clarity * conflictCoverage);
         expectedResultCount += clarity;
+        head.conflictDetection = conflictDetection;
     }
 
     /** Returns the probability that the builds added so far do not decide the head, given that {@code path} holds. */

@@ -78,14 +78,13 @@ final class CandidateStream {
             }
         }
         head.untestedRiskFactor = 1;
+        head.conflictRiskFactor = 1;
         head.nextResultAtMs = Double.POSITIVE_INFINITY;
         head.builds.forEach(this::addResult);
         boolean mayProbe = head.finishedProbeCount < MAX_PROBE_COUNT && dependencies.length > 0;
         for (TrackedBuild tracked : head.builds) {
             if (tracked.build.getRecord().state() == BuildState.RUNNING) {
-                if (tracked.isProbe() && tracked.design == null) {
-                    tracked.design = designProbe(dependencies);
-                }
+                
                 mayProbe &= !tracked.isProbe();
                 addRunningBuild(tracked);
             }
@@ -109,6 +108,7 @@ final class CandidateStream {
                     design.drawDependencies(head, context.graph().listDependencies(head), context.parameters());
             command = Command.FundBuild.createProbe(head.id, Head.getIds(included));
             addBuild(design.clarity(), design.conflictCoverage(), nowMs + head.durationMs);
+            head.probeDesign = design;
             probe = null;
         } else {
             BuildKind kind = path.hasSpeculativeBuild ? BuildKind.HEDGE : BuildKind.SPECULATIVE;
@@ -158,16 +158,15 @@ final class CandidateStream {
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         double value;
-        double clarity;
-        ProbeDesign design = tracked.design;
+        
+        ProbeDesign design = tracked.isProbe() ? head.probeDesign : null;
         if (design != null) {
             value = getProbeValue(design);
-            clarity = design.clarity();
-            addBuild(clarity, design.conflictCoverage(), nowMs + remainingMs);
+            addBuild(design.clarity(), design.conflictCoverage(), nowMs + remainingMs);
         } else {
             CandidatePath path = getPath(tracked.getExcluded());
             value = getPathValue(path);
-            clarity = path.clarity;
+            
             addPathBuild(path, build.getKind(), nowMs + remainingMs);
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
@@ -179,6 +178,9 @@ final class CandidateStream {
         double detectedShare =
                 SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs));
         head.untestedRiskFactor = Bounds.min(head.untestedRiskFactor, 1 - detectedShare);
+        if (design == null) {
+ head.conflictRiskFactor = Bounds.min(head.conflictRiskFactor, 1 - detectedShare);
+}
     }
 
     private void addPathBuild(CandidatePath path, BuildKind kind, double finishMs) {

@@ -1,5 +1,8 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.planner.PlannerParameters;
+
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
@@ -66,6 +69,9 @@ final class Head {
     /** The builds proposed in the latest round that have not been applied yet. */
     int proposedBuildCount;
 
+    /** The design of the probe that was proposed last. */
+    ProbeDesign probeDesign = ProbeDesign.ALONE;
+
     int finishedProbeCount;
     boolean urgent;
     boolean oldest;
@@ -76,10 +82,22 @@ final class Head {
     boolean resolved;
     long evaluatedAtMs;
     double durationMs;
+    double informationRate;
     double cancelProbability;
 
     /** The factor by which running builds that have not failed yet lower the risk of an undiscovered cause. */
     double untestedRiskFactor = 1;
+
+    double conflictRiskFactor = 1;
+
+    /** The probability that the head's own running builds find a conflict that it has. */
+    double conflictDetection;
+
+    /** The expected number of running probes of dependents that exercise any one of the head's possible conflicts. */
+    double poolCoverage;
+
+    /** The risk of a conflict that neither running builds of the head nor those probes will locate. */
+    double uncoveredConflictRisk;
 
     /** When a running build is expected to say more about this change; infinite if none runs. */
     double nextResultAtMs = Double.POSITIVE_INFINITY;
@@ -157,10 +175,20 @@ final class Head {
         return Bounds.min(0.99, dependency.cancelProbability + exposure);
     }
 
+    void updateUncoveredRisk(PlannerParameters parameters) {
+        double risk = conflictRisk + parameters.poolSuspicionWeight() * Bounds.min(blame, 1 - blame);
+        uncoveredConflictRisk = risk * (1 - conflictDetection) * Math.exp(-poolCoverage / parameters.poolSaturation());
+    }
+
     void markEvaluated(long nowMs) {
         evaluatedAtMs = nowMs;
         outdated = false;
         drift = 0;
+        for (TrackedBuild tracked : builds) {
+            if (tracked.build.getRecord().state() != BuildState.RUNNING) {
+                tracked.markStopped();
+            }
+        }
         builds.removeIf(build -> !build.isRelevant());
     }
 
@@ -169,6 +197,7 @@ final class Head {
         resolved = true;
         nearDependencies.clear();
         children.clear();
+        builds.forEach(TrackedBuild::markStopped);
         builds.clear();
         candidates = null;
         parent = null;
@@ -184,7 +213,7 @@ final class Head {
         belief.setParentLandProbability(parent == null ? 1 : parent.landProbability);
         blame = belief.getBlameProbability();
         defectRisk = belief.getUntestedDefectProbability() * untestedRiskFactor;
-        conflictRisk = belief.getUntestedConflictProbability();
+        conflictRisk = belief.getUntestedConflictProbability() * conflictRiskFactor;
         double sound = 1 - blame - defectRisk - conflictRisk;
         double own = Bounds.clamp(sound * (1 - cancelProbability), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
         double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);

@@ -77,6 +77,19 @@ final class HeadEvaluator {
         schedule.markDue(head);
     }
 
+    /** Lowers the values of other probes that would cover the same conflicts as the new probe of {@code head}. */
+    void observeProbe(Head head) {
+        if (head.probeDesign.pooledValue() * context.parameters().poolWeight() > allocator.getMeanPrice() / 2) {
+            for (Head dependency : graph.listDependencies(head)) {
+                dependency.updateUncoveredRisk(context.parameters());
+                dependency.outdated = true;
+            }
+            for (Head dependent : graph.listDependents(head)) {
+                dependent.outdated = true;
+            }
+        }
+    }
+
     void removeHead(Head head, boolean landed) {
         double surprise = Math.abs((landed ? 1 : 0) - head.getLandProbability());
         for (Head dependent : graph.listDependents(head)) {
@@ -187,6 +200,7 @@ final class HeadEvaluator {
         refreshGroups();
         schedule.startSweep(heads, nowMs);
 
+
         workCount += costs.recomputeCurves(heads, nowMs, allocator.getMeanPrice());
         if (urgencyChanged) {
             urgencyChanged = false;
@@ -204,6 +218,7 @@ final class HeadEvaluator {
         head.candidates = stream;
         head.delayCurve.forecast = ReadinessForecast.of(
                 head, dependencies, stream.getPaths(), nowMs, costs.getTimeScaleMs(), context.parameters());
+        head.updateUncoveredRisk(context.parameters());
         allocator.updateHead(head, stream);
         verdicts.scheduleCheck(head);
         workCount += WORK_PER_EVALUATION + dependencies.length;
@@ -215,7 +230,9 @@ final class HeadEvaluator {
         head.rejectable =
                 1 - head.belief.getBlameProbability() <= context.parameters().maxFalseRejectionProbability();
         workCount++;
-        if (!head.publishProbability()) {
+        boolean hasMoved = head.publishProbability();
+ head.updateUncoveredRisk(context.parameters());
+ if (!hasMoved) {
             return 0;
         }
         double drift = Math.abs(head.getLandProbability() - previous);

@@ -15,14 +15,15 @@ import java.util.SplittableRandom;
  * @param inclusionProbability the probability with which the probe includes each eligible dependency
  * @param clarity the probability that no included dependency fails the probe
  * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
- * @param pooledRisk the expected number of conflicts among the included dependencies
+ * @param pooledValue the expected number of conflicts among the included dependencies
  */
-record ProbeDesign(double inclusionProbability, double clarity, double conflictCoverage, double pooledRisk) {
+record ProbeDesign(double inclusionProbability, double clarity, double conflictCoverage, double pooledValue) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
 
     static ProbeDesign of(Head head, Head[] dependencies, PlannerParameters parameters) {
         double singleRisk = 0;
         double pairRisk = 1e-9;
+        double uncoveredRisk = 0;
         double eligibleCount = 0;
         double ineligibleCount = 0;
         for (Head dependency : dependencies) {
@@ -30,6 +31,7 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
             if (isEligible(dependency, risk, parameters)) {
                 eligibleCount++;
                 singleRisk += risk;
+                uncoveredRisk += dependency.uncoveredConflictRisk * head.estimateSharedFraction(dependency) * dependency.informationRate;
                 pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.blame;
             } else {
                 ineligibleCount += dependency.getLandProbability();
@@ -52,7 +54,7 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
                 share,
                 Math.exp(-share * (singleRisk + share * pairRisk)),
                 untestedCount > ineligibleCount ? share * (1 - ineligibleCount / untestedCount) : 0,
-                share * share * pairRisk * eligibleCount / (eligibleCount + ineligibleCount));
+                share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount));
     }
 
     /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */

@@ -1,5 +1,7 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.ledger.BuildKind;
+
 import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
@@ -165,6 +167,9 @@ final class QueueTracker implements QueueObserver {
             return;
         }
         head.builds.add(new TrackedBuild(build, head, graph));
+        if (spec.kind() == BuildKind.PROBE) {
+ evaluator.observeProbe(head);
+}
         if (head.proposedBuildCount > 0) {
             head.proposedBuildCount--;
         } else {
@@ -241,7 +246,7 @@ final class QueueTracker implements QueueObserver {
             model.observePass(tracked.tree);
         } else if (record.result() == BuildResult.FAILED
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
-            model.observeFailure(tracked.tree, record.failedTargets(), 1);
+            model.observeFailure(tracked.tree, record.failedTargets(), Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
         } else {
             return;
         }

@@ -17,11 +17,14 @@ final class TrackedBuild {
     final Build build;
     final BuildTree tree;
 
-    /** What a probe was expected to reveal when it was first evaluated. */
-    @Nullable
-    ProbeDesign design;
+    
 
     private final List<Head> excluded = new ArrayList<>(0);
+
+    /** The dependencies whose {@link Head#poolCoverage} counts this probe. */
+    private final List<Head> pooled = new ArrayList<>(0);
+
+    private final double pooledShare;
 
     TrackedBuild(Build build, Head head, HeadGraph graph) {
         this.build = build;
@@ -29,11 +32,17 @@ final class TrackedBuild {
         for (PendingChange change : isProbe() ? build.getIncludedDependencies() : build.getOmittedDependencies()) {
             Head dependency = graph.getHead(change.getId());
             listed.add(dependency.belief);
-            if (!isProbe()) {
-                excluded.add(dependency);
-            }
+            (isProbe() ? pooled : excluded).add(dependency);
         }
         this.tree = new BuildTree(build.getSpec(), head.belief, listed);
+        this.pooledShare = pooled.size() / (head.dependencyCount + 1.0);
+        pooled.forEach(dependency -> dependency.poolCoverage += pooledShare);
+    }
+
+    /** Records that the build no longer runs. */
+    void markStopped() {
+        pooled.forEach(dependency -> dependency.poolCoverage -= pooledShare);
+        pooled.clear();
     }
 
     boolean isProbe() {

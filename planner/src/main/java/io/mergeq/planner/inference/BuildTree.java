@@ -1,5 +1,7 @@
 package io.mergeq.planner.inference;
 
+import org.jspecify.annotations.Nullable;
+
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
@@ -12,6 +14,10 @@ public final class BuildTree {
     final BuildId buildId;
     final boolean isProbe;
     final long fundedAtMs;
+    
+    /** The change that most probably failed the build, if one stands out. */
+    @Nullable ChangeBelief culprit;
+
     private final long mainlineLength;
     private final long[] listedIndexes;
 

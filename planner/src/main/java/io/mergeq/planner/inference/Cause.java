@@ -2,8 +2,7 @@ package io.mergeq.planner.inference;
 
 /** A hidden reason for some failures of a group. Those of one change that explain the same failures are merged. */
 final class Cause {
-    /** The share of builds that an intermittent defect is assumed to fail. */
-    static final double INTERMITTENT_FAILURE_RATE = 0.5;
+    
 
     /** When the cause fails a build that contains its change and exercises its target. */
     enum Kind {
@@ -13,7 +12,7 @@ final class Cause {
         CONFLICT,
         /** If the build omits one particular dependency. */
         PREREQUISITE,
-        /** At random. */
+        /** In half of the builds, at random. */
         INTERMITTENT
     }
 
@@ -30,13 +29,17 @@ final class Cause {
     double harmfulOdds;
 
     // Temporary storage of GroupSampler.
-    boolean real;
+    
     double probabilitySum;
 
     Cause(Suspicion suspicion, Kind kind, long failureMask) {
         this.suspicion = suspicion;
         this.kind = kind;
         this.failureMask = failureMask;
+    }
+
+    boolean explainsFailure(int failureIndex) {
+        return (failureMask >>> failureIndex & 1) != 0;
     }
 
     double getHarmProbability() {

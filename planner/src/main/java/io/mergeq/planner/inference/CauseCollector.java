@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** Lists the causes that could explain a failure of one group, and that no passed build has ruled out. */
 final class CauseCollector {
     /** Of the conflicts of one change that explain different failures, only this many are kept. */
-    private static final int MAX_CONFLICTS_PER_CHANGE = 4;
+    private static final int MAX_CONFLICTS_PER_CHANGE = 6;
 
     /** When conflicts are compared, each explained failure multiplies the odds by 2 to this power. */
     private static final int BITS_PER_FAILURE = 5;
 
-    /** Further passes do not lower the odds of an intermittent defect, so that enough failures outweigh any passes. */
-    private static final int MAX_COUNTED_PASSES = 8;
+    /** Keeps the odds of an intermittent defect in the range of a double. */
+    private static final int MAX_COUNTED_PASSES = 200;
 
     private final FailureGroup group;
     private final FailurePriors priors;
@@ -24,6 +24,10 @@ final class CauseCollector {
     private final List<Suspicion> suspicions = new ArrayList<>();
     private final List<ChangeBelief> visitedChanges = new ArrayList<>();
     private long probeMask;
+
+    /** The failures that, by the previous solution, no change other than the current one explains. */
+    private long openMask;
+
     private long workCount;
 
     /** What is known about one change while causes are collected. */
@@ -93,10 +97,7 @@ final class CauseCollector {
             double odds = priors.getPrerequisiteProbability() * targetShare;
             addCause(change, Cause.Kind.PREREQUISITE, mask & probeMask, odds, priors.getMeanDefectProbability());
         }
-        double missProbability = 1;
-        for (int count = Math.min(MAX_COUNTED_PASSES, entry.passCount); count > 0; count--) {
-            missProbability *= 1 - Cause.INTERMITTENT_FAILURE_RATE;
-        }
+        double missProbability = Math.scalb(1.0, -Math.min(MAX_COUNTED_PASSES, entry.passCount));
         addCause(change, Cause.Kind.INTERMITTENT, mask, change.intermittentPrior * targetShare * missProbability, 1);
         addConflicts(entry, mask);
         return true;
@@ -104,6 +105,7 @@ final class CauseCollector {
 
     /** Adds one cause for each run of consecutive partners that the same failed builds contain. */
     private void addConflicts(TargetEntry entry, long ownMask) {
+        openMask = entry.untestedPartners.length > MAX_CONFLICTS_PER_CHANGE ? group.findOpenFailures(entry.change) : 0;
         long runMask = 0;
         double odds = 0;
         double harmfulOdds = 0;
@@ -157,7 +159,7 @@ final class CauseCollector {
     }
 
     /** Removes the weakest conflict if its strength is below {@code maxStrength}, and returns whether it did. */
-    private static boolean removeWeakestConflict(List<Cause> causes, double maxStrength) {
+    private boolean removeWeakestConflict(List<Cause> causes, double maxStrength) {
         Cause weakest = null;
         double weakestStrength = maxStrength;
         for (Cause cause : causes) {
@@ -171,8 +173,8 @@ final class CauseCollector {
         return weakest != null && causes.remove(weakest);
     }
 
-    private static double computeStrength(long failureMask, double odds) {
-        return Math.scalb(odds, BITS_PER_FAILURE * Long.bitCount(failureMask));
+    private double computeStrength(long failureMask, double odds) {
+        return Math.scalb(odds, BITS_PER_FAILURE * Long.bitCount(failureMask & openMask));
     }
 
     private Visit getVisit(ChangeBelief change) {

@@ -34,6 +34,9 @@ public final class FailureGroup {
     /** The entries of suspects that have left the queue without landing. They may still explain failures. */
     final List<TargetEntry> discardedEntries = new ArrayList<>(0);
 
+    /** Whether an earlier group of the target was full. The flake rate that it found is then likely to persist. */
+    boolean isOverflow;
+
     /** The work of the latest {@link #solveGroup}. */
     long workCount;
 
@@ -44,6 +47,8 @@ public final class FailureGroup {
     private final LongArrayList passFundingTimesMs = new LongArrayList();
     private List<Suspicion> suspicions = List.of();
     private long removedFailures;
+
+    
 
     FailureGroup(@Nullable TargetState target) {
         this.target = target;
@@ -65,6 +70,7 @@ public final class FailureGroup {
     /** Returns a new group with the failures for which {@link #solveGroup} had no room. */
     FailureGroup splitOffOverflow() {
         FailureGroup overflow = new FailureGroup(target);
+        overflow.isOverflow = true;
         overflow.addedFailures.addAll(addedFailures);
         addedFailures.clear();
         if (target != null) {
@@ -111,6 +117,25 @@ public final class FailureGroup {
         return count;
     }
 
+    /** Returns the mask of the failures that the latest solution attributed to no change but {@code change}. */
+    long findOpenFailures(ChangeBelief change) {
+        long mask = 0;
+        for (int index = 0; index < failures.size(); index++) {
+            ChangeBelief culprit = failures.get(index).tree().culprit;
+            mask |= culprit == null || culprit == change ? 1L << index : 0;
+        }
+        return mask;
+    }
+
+    private void recordCulprits() {
+        failures.forEach(failure -> failure.tree().culprit = null);
+        for (Suspicion suspicion : suspicions) {
+            for (long mask = suspicion.involvement > 0.9 ? suspicion.explainedFailures : 0; mask != 0; mask &= mask - 1) {
+                failures.get(Long.numberOfTrailingZeros(mask)).tree().culprit = suspicion.change;
+            }
+        }
+    }
+
     boolean hasSeveralHeads() {
         return failures.get(0).tree().head != failures.get(failures.size() - 1).tree().head;
     }
@@ -135,6 +160,7 @@ public final class FailureGroup {
             GroupSampler sampler = new GroupSampler(this, collector.getCauses(), parameters.flakyTargetShare());
             suspicions = collector.getSuspicions();
             suspicions.removeIf(suspicion -> suspicion.involvement < MIN_INVOLVEMENT);
+            recordCulprits();
             workCount += collector.getWorkCount() + sampler.getWorkCount();
             excessFlakeRate = sampler.getMeanExcessFlakeRate();
         }

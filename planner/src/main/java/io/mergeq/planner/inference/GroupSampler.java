@@ -4,56 +4,41 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 /**
  * Estimates the posterior of one {@link FailureGroup} by Gibbs sampling, in time linear in the number of causes.
  *
- * <p>The state is a set of real causes; each failure that none of them explains is a flake. A step takes one failure,
- * removes a real cause that explains it, and draws a replacement, or none, from all causes that would explain it. The
- * marginal probabilities are means of the probabilities of these draws, not of their results, so they are accurate far
- * below the reciprocal of the sample count.
- *
- * <p>The failures of one target may also mean that it has become flaky. The samples are divided among a few flake rates
- * in proportion to their posterior probabilities, which sequential importance sampling estimates.
+ * <p>Several chains start from different {@link Explanation}s, some of which assume that the target has become flaky.
+ * The samples are divided among the chains in proportion to the probability of their modes. The marginal probabilities
+ * are means of the probabilities of the draws, not of their results, so they are accurate far below the reciprocal of
+ * the sample count.
  */
 final class GroupSampler {
     static final int SAMPLE_COUNT = Long.SIZE;
 
-    private static final int MAX_STEPS_PER_SAMPLE = 3;
-    private static final double[] EXCESS_FLAKE_RATES = {0, 0.1, 0.3};
+    private static final int MAX_STEPS_PER_SAMPLE = 2;
+    private static final double MODERATE_FLAKE_RATE = 0.1;
+    private static final double HIGH_FLAKE_RATE = 0.3;
 
-    /** Multiples of this number are evenly spread modulo 1, which gives less variance than random numbers. */
-    private static final double GOLDEN_RATIO = 0.6180339887498949;
+    private final Cause[] causes;
 
     /** The fixed seed makes equal evidence give equal beliefs. */
     private final SplittableRandom random = new SplittableRandom(0);
 
-    private final FailureGroup group;
-    private final Cause[] causes;
-    private final List<Cause> realCauses = new ArrayList<>();
-    private final double[] weights;
+    private final List<Explanation> chains = new ArrayList<>();
 
-    // By failure.
-    private final double[] inverseFlakeProbabilities;
-    private final double[] quantiles;
+    /** By failure. */
     private final int[] stepCounts;
 
     private double meanExcessFlakeRate;
-    private long workCount;
 
     /** Samples the posterior, and stores it in the suspicions of {@code causes}. */
     GroupSampler(FailureGroup group, List<Cause> causes, double flakyTargetShare) {
-        int failureCount = group.failures.size();
-        this.group = group;
         causes.forEach(cause -> cause.suspicion.explainableFailures |= cause.failureMask);
         this.causes = causes.toArray(new Cause[0]);
-        this.weights = new double[causes.size()];
-        this.inverseFlakeProbabilities = new double[failureCount];
-        this.quantiles = new double[failureCount];
-        this.stepCounts = new int[failureCount];
-        Arrays.setAll(quantiles, unused -> random.nextDouble());
-        drawSamples(estimateRatePosterior(flakyTargetShare));
+        this.stepCounts = new int[group.failures.size()];
+        drawSamples(startChains(group, flakyTargetShare));
         computeMarginals();
     }
 
@@ -62,165 +47,86 @@ final class GroupSampler {
     }
 
     long getWorkCount() {
-        return workCount;
+        return chains.stream().mapToLong(Explanation::getWorkCount).sum();
     }
 
-    /** Returns the cumulative posterior weights of {@link #EXCESS_FLAKE_RATES}, or of only the first. */
-    private double[] estimateRatePosterior(double flakyTargetShare) {
-        if (group.target == null || group.failures.size() < 2) {
-            return new double[] {1};
+    /** Creates the {@link #chains}, and returns the logarithms of their weights. */
+    private double[] startChains(FailureGroup group, double flakyTargetShare) {
+        DoubleArrayList logWeights = new DoubleArrayList();
+        logWeights.add(startChain(group, 0, Explanation.Start.FEW_CAUSES));
+        if (stepCounts.length > 1) {
+            logWeights.add(startChain(group, 0, Explanation.Start.NO_INTERMITTENT_CAUSES));
+            logWeights.add(startChain(group, 0, Explanation.Start.LIKELY_CAUSES));
         }
-        // A target does not become very flaky for the builds of only one change.
-        double[] cumulativeWeights = new double[group.hasSeveralHeads() ? EXCESS_FLAKE_RATES.length : 2];
-        int passCount = group.countConcurrentPasses();
-        double share = group.getMeanFlakeProbability();
-        cumulativeWeights[0] = initializeState(0);
-        for (int index = 1; index < cumulativeWeights.length; index++) {
-            double rate = EXCESS_FLAKE_RATES[index];
-            share *= flakyTargetShare;
-            cumulativeWeights[index] =
-                    cumulativeWeights[index - 1] + share / rate * Math.pow(1 - rate, passCount) * initializeState(rate);
+        if (stepCounts.length > 1 && group.target != null) {
+            // The share of all flakes that flaky targets cause gives their prior, which competes with three chains.
+            double flakes = chains.size() * flakyTargetShare * group.getMeanFlakeProbability();
+            double recentRate = group.target.getExcessFlakeRate();
+            // A target does not become very flaky for the builds of only one change.
+            for (double rate : group.hasSeveralHeads() ? List.of(MODERATE_FLAKE_RATE, HIGH_FLAKE_RATE) : List.of(MODERATE_FLAKE_RATE)) {
+                logWeights.add(startChain(group, rate, Explanation.Start.NO_INTERMITTENT_CAUSES)
+                        + Math.log(flakes / rate + (group.isOverflow ? recentRate : 0))
+                        + group.countConcurrentPasses() * Math.log(1 - rate));
+                flakes *= flakyTargetShare;
+            }
         }
-        return cumulativeWeights;
+        return logWeights.toDoubleArray();
     }
 
-    private void drawSamples(double[] cumulativeWeights) {
-        int failureCount = stepCounts.length;
-        int sample = 0;
+    private double startChain(FailureGroup group, double excessFlakeRate, Explanation.Start start) {
+        Explanation chain = new Explanation(group, causes, excessFlakeRate, start, random);
+        chains.add(chain);
+        return chain.estimateLogMass();
+    }
+
+    private void drawSamples(double[] logWeights) {
+        double maxLogWeight = Arrays.stream(logWeights).max().orElseThrow();
+        double[] cumulativeWeights = new double[logWeights.length];
+        double totalWeight = 0;
+        for (int index = 0; index < logWeights.length; index++) {
+            totalWeight += Math.exp(logWeights[index] - maxLogWeight);
+            cumulativeWeights[index] = totalWeight;
+        }
+        int chainIndex = 0;
         int step = 0;
-        for (int index = 0; index < cumulativeWeights.length; index++) {
-            long endSample = Math.round(
-                    cumulativeWeights[index] / cumulativeWeights[cumulativeWeights.length - 1] * SAMPLE_COUNT);
-            if (sample < endSample) {
-                meanExcessFlakeRate += EXCESS_FLAKE_RATES[index] * (endSample - sample) / SAMPLE_COUNT;
-                initializeState(EXCESS_FLAKE_RATES[index]);
+        for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+            while (cumulativeWeights[chainIndex] < (sample + 0.5) / SAMPLE_COUNT * totalWeight) {
+                chainIndex++;
             }
-            for (; sample < endSample; sample++) {
-                for (int count = Math.min(MAX_STEPS_PER_SAMPLE, failureCount); count > 0; count--) {
-                    resampleFailure(step++ % failureCount);
-                }
-                for (Cause cause : realCauses) {
-                    cause.suspicion.samples |= random.nextDouble() < cause.getHarmProbability() ? 1L << sample : 0;
-                }
+            Explanation chain = chains.get(chainIndex);
+            for (int count = Math.min(MAX_STEPS_PER_SAMPLE, stepCounts.length); count > 0; count--) {
+                takeStep(chain, step++ % stepCounts.length);
+            }
+            meanExcessFlakeRate += chain.excessFlakeRate / SAMPLE_COUNT;
+            for (Cause cause : chain.realCauses) {
+                cause.suspicion.samples |= random.nextDouble() < cause.getHarmProbability() ? 1L << sample : 0;
             }
         }
     }
 
-    /** Draws a state for the given flake rate, and returns an estimate of the probability of the failures. */
-    private double initializeState(double excessFlakeRate) {
-        while (!realCauses.isEmpty()) {
-            setReal(realCauses.get(0), false);
-        }
-        double likelihood = 1;
-        for (int index = 0; index < stepCounts.length; index++) {
-            double probability = Math.min(1, group.failures.get(index).flakeProbability() + excessFlakeRate);
-            inverseFlakeProbabilities[index] = 1 / probability;
-            likelihood *= probability;
-        }
-        for (int index = 0; index < stepCounts.length; index++) {
-            if (chooseRealCause(index) == null) {
-                double totalWeight = computeWeights(index);
-                drawCause(index, totalWeight);
-                likelihood *= totalWeight;
-            }
-        }
-        return likelihood;
-    }
-
-    private void resampleFailure(int failureIndex) {
-        Cause removed = chooseRealCause(failureIndex);
-        if (removed != null) {
-            setReal(removed, false);
-        }
-        double totalWeight = computeWeights(failureIndex);
+    /** Takes a Gibbs step, and adds to each change that could explain the failure the probability that it is a cause. */
+    private void takeStep(Explanation chain, int failureIndex) {
+        double totalWeight = chain.removeAndWeighCauses(failureIndex);
         stepCounts[failureIndex]++;
-        for (Cause cause : realCauses) {
-            if ((cause.suspicion.explainableFailures >>> failureIndex & 1) != 0) {
-                cause.probabilitySum += 1.0 / cause.suspicion.realCauseCount;
+        for (Cause cause : chain.realCauses) {
+            Cause other = cause.suspicion.realCause;
+            if (other == null || cause.getHarmProbability() > other.getHarmProbability()) {
+                cause.suspicion.realCause = cause;
             }
         }
         double inverseTotal = 1 / totalWeight;
         for (int index = 0; index < causes.length; index++) {
-            if (weights[index] > 0 && causes[index].suspicion.realCauseCount == 0) {
-                causes[index].probabilitySum += weights[index] * inverseTotal;
+            if (chain.weights[index] > 0 && causes[index].suspicion.realCause == null) {
+                causes[index].probabilitySum += chain.weights[index] * inverseTotal;
             }
         }
-        drawCause(failureIndex, totalWeight);
-    }
-
-    /** Returns a random one of the real causes that explain the failure, or null. */
-    private @Nullable Cause chooseRealCause(int failureIndex) {
-        Cause chosen = null;
-        int count = 0;
-        for (Cause cause : realCauses) {
-            if ((cause.failureMask >>> failureIndex & 1) != 0 && (count++ == 0 || random.nextInt(count) == 0)) {
-                chosen = cause;
+        for (Cause cause : chain.realCauses) {
+            if (cause.suspicion.realCause == cause) {
+                cause.probabilitySum += cause.suspicion.explainableFailures >>> failureIndex & 1;
+                cause.suspicion.realCause = null;
             }
         }
-        return chosen;
-    }
-
-    /** Weighs each cause that would explain the failure against adding none, and returns the total, that included. */
-    private double computeWeights(int failureIndex) {
-        long explained = 0;
-        long intermittentlyExplained = 0;
-        for (Cause cause : realCauses) {
-            explained |= cause.failureMask;
-            intermittentlyExplained |= cause.kind == Cause.Kind.INTERMITTENT ? cause.failureMask : 0;
-        }
-        double totalWeight = 1;
-        long previousMask = 0;
-        double gain = 1;
-        for (int index = 0; index < causes.length; index++) {
-            Cause cause = causes[index];
-            weights[index] = 0;
-            if ((cause.failureMask >>> failureIndex & 1) != 0 && !cause.real) {
-                long mask = cause.failureMask & ~explained;
-                gain = mask == previousMask ? gain : computeGain(mask);
-                previousMask = mask;
-                // Each failure that only an intermittent defect explains halves the likelihood.
-                int exponent = cause.kind == Cause.Kind.INTERMITTENT
-                        ? -Long.bitCount(mask)
-                        : Long.bitCount(cause.failureMask & intermittentlyExplained);
-                weights[index] =
-                        cause.odds * cause.suspicion.priorFactor * (exponent == 0 ? gain : Math.scalb(gain, exponent));
-                totalWeight += weights[index];
-            }
-        }
-        workCount += causes.length;
-        return totalWeight;
-    }
-
-    /** Returns the factor by which the likelihood rises if the failures in {@code mask} are no flakes. */
-    private double computeGain(long mask) {
-        double gain = 1;
-        for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
-            gain *= inverseFlakeProbabilities[Long.numberOfTrailingZeros(remaining)];
-        }
-        return gain;
-    }
-
-    private void drawCause(int failureIndex, double totalWeight) {
-        quantiles[failureIndex] += GOLDEN_RATIO;
-        quantiles[failureIndex] -= (int) quantiles[failureIndex];
-        double remaining = quantiles[failureIndex] * totalWeight;
-        for (int index = 0; index < causes.length; index++) {
-            remaining -= weights[index];
-            if (remaining < 0) {
-                setReal(causes[index], true);
-                return;
-            }
-        }
-    }
-
-    private void setReal(Cause cause, boolean real) {
-        cause.real = real;
-        cause.suspicion.realCauseCount += real ? 1 : -1;
-        if (real) {
-            realCauses.add(cause);
-        } else {
-            realCauses.remove(cause);
-        }
+        chain.drawCause(failureIndex, totalWeight);
     }
 
     private void computeMarginals() {

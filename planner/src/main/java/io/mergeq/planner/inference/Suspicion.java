@@ -1,5 +1,7 @@
 package io.mergeq.planner.inference;
 
+import org.jspecify.annotations.Nullable;
+
 /** What one {@link FailureGroup} says about one change. {@link GroupSampler} computes the fields. */
 final class Suspicion {
     final ChangeBelief change;
@@ -26,7 +28,7 @@ final class Suspicion {
 
     // Temporary storage of GroupSampler.
     long explainableFailures;
-    int realCauseCount;
+    @Nullable Cause realCause;
     double bestCauseWeight;
 
     Suspicion(ChangeBelief change, FailureGroup group, double priorFactor) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 final class TargetEntry {
     private static final ChangeBelief[] NO_PARTNERS = {};
 
-    private static final double MIN_PRESENCE = 0.1;
+    
 
     final ChangeBelief change;
     final TargetState target;
@@ -18,6 +18,9 @@ final class TargetEntry {
     /** The earlier changes on the target that no passed build has combined with this one, oldest first. */
     ChangeBelief[] untestedPartners;
 
+    /** This entry's part of {@link ChangeBelief#untestedPairWeight}. */
+    private double untestedPairWeight;
+
     /** Creates the next entry of {@code target}, which may conflict with the newest {@code maxPartnerCount} others. */
     TargetEntry(ChangeBelief change, TargetState target, int maxPartnerCount) {
         this.change = change;
@@ -28,8 +31,9 @@ final class TargetEntry {
         for (int index = 0; index < count; index++) {
             ChangeBelief partner = target.entries.get(target.entries.size() - count + index).change;
             untestedPartners[index] = partner;
-            change.untestedPairWeight += change.getPairWeight(partner);
+            untestedPairWeight += change.getPairWeight(partner);
         }
+        change.untestedPairWeight += untestedPairWeight;
     }
 
     /** Rules out the defect, and the conflicts that {@code tree} exercised. */
@@ -40,20 +44,20 @@ final class TargetEntry {
         }
         mayHavePrerequisite &= !tree.isProbe;
         int remainingCount = 0;
-        // A conflict with a partner that will not land is harmless, but may still be the explanation of a failure.
+        double remainingWeight = 0;
         for (ChangeBelief partner : untestedPartners) {
-            if (partner.isInTree(tree)
-                    || (partner.getPresenceProbability() < MIN_PRESENCE
-                            && change.getBlameProbability() < MIN_PRESENCE
-                            && change.suspicions.stream()
-                                    .allMatch(suspicion -> suspicion.involvement < MIN_PRESENCE))) {
-                change.untestedPairWeight -= change.getPairWeight(partner);
-            } else {
+            if (!partner.isInTree(tree)) {
+                // A conflict with a partner that will not land is harmless, but may still explain a failure.
                 untestedPartners[remainingCount++] = partner;
+                remainingWeight += change.getPairWeight(partner) * partner.getPresenceProbability();
             }
         }
         if (remainingCount < untestedPartners.length) {
             untestedPartners = remainingCount == 0 ? NO_PARTNERS : Arrays.copyOf(untestedPartners, remainingCount);
+        }
+        if (remainingWeight != untestedPairWeight) {
+            change.untestedPairWeight += remainingWeight - untestedPairWeight;
+            untestedPairWeight = remainingWeight;
             change.markStale();
         }
     }

@@ -31,6 +31,10 @@ final class TargetState {
         entry.change.excessFlakeRate += excessFlakeRate;
     }
 
+    double getExcessFlakeRate() {
+        return excessFlakeRate;
+    }
+
     /** Sets the share of current builds that flake on this target, beyond what the priors predict. */
     void setExcessFlakeRate(double rate) {
         if (rate != excessFlakeRate) {

@@ -14,6 +14,7 @@ public final class DurationPrior {
     private final MovingAverage firstVariance = new MovingAverage(0, 0, 500);
     private final SurvivalCurve passSurvival = new SurvivalCurve();
     private final SurvivalCurve failureSurvival = new SurvivalCurve();
+    private final FailureTiming failureTiming = new FailureTiming();
     private double lowerBoundMs = 1;
 
     /** Returns the mean duration of a passed build or, before the first, a lower bound. It is at least 1. */
@@ -40,6 +41,7 @@ public final class DurationPrior {
                     .findFirst()
                     .ifPresent(build -> failureSurvival.addSample(getDurationMs(build) / getMeanMs()));
         }
+        learnFailureTiming(outcome);
         if (durationsMs.length > 1) {
             double firstDeviation = durationsMs[0] - meanMs.getMean();
             firstVariance.addSample(firstDeviation * firstDeviation);
@@ -53,6 +55,23 @@ public final class DurationPrior {
         return Math.min(
                 1,
                 (failureSurvival.getShare(relativeElapsed) + 0.01) / (passSurvival.getShare(relativeElapsed) + 0.01));
+    }
+
+    /** Returns how many times likelier the duration of a failed build of {@code change} is for a flake than otherwise. */
+    public double getFlakeRatio(PendingChange change, BuildRecord failure) {
+        return failureTiming.getFlakeRatio(failure, change.getBuildRecords(), getMeanMs());
+    }
+
+    /** A landed change's failure was a flake if its assumptions held, and probably a dependency's fault otherwise. */
+    private void learnFailureTiming(ChangeOutcome outcome) {
+        for (BuildRecord build : outcome.builds()) {
+            if (build.result() == BuildResult.FAILED && FailurePriors.isConclusive(build) && meanMs.getMean() > 0) {
+                boolean isFlake = outcome.isLanded() && !build.isContradicted();
+                if (isFlake || !build.isContradicted()) {
+                    failureTiming.learnFailure(build, outcome.builds(), getMeanMs(), isFlake);
+                }
+            }
+        }
     }
 
     /** Returns the expected duration of the next build of {@code change}, if it passes. */
