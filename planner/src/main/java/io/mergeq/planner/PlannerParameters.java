@@ -175,7 +175,7 @@ public record PlannerParameters(
             /* maxFirstProbeRisk= */ 0.15,
             /* maxIntermittentOdds= */ 0.15,
             /* timingExponent= */ 1,
-            /* minCriticality= */ 0,
+            /* minCriticality= */ 0.005,
             /* poolSuspicionWeight= */ 0.3,
             /* poolSaturation= */ 2);
 }

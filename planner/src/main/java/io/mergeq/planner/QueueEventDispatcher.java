@@ -74,7 +74,7 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(QueueEvent.ChangeMoved event) {
-        observer.observeMove();
+        observer.observeMove(event.change());
     }
 
     @Override

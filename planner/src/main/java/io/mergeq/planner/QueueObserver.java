@@ -15,8 +15,8 @@ public interface QueueObserver {
     /** The change has left the queue, with {@code outcome}, or with null if it is held. */
     void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome);
 
-    /** The order of the queue has changed. */
-    void observeMove();
+    /** The change has another index in the queue. */
+    void observeMove(ChangeId id);
 
     /** Results of the change no longer count, or its urgency or the conditions of its verdict have changed. */
     void observeUpdate(ChangeId id);

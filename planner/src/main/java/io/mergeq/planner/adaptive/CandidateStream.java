@@ -85,7 +85,11 @@ final class CandidateStream {
         for (TrackedBuild tracked : head.builds) {
             if (tracked.build.getRecord().state() == BuildState.RUNNING) {
                 
-                mayProbe &= !tracked.isProbe();
+                if (tracked.isProbe() && head.probeDesign == null) {
+// Another planner funded it.
+ head.probeDesign = designProbe(dependencies);
+}
+ mayProbe &= !tracked.isProbe();
                 addRunningBuild(tracked);
             }
         }
@@ -201,7 +205,7 @@ final class CandidateStream {
         if (path.isDecided() || (path.failureCount >= MAX_SPECULATIVE_FAILURES && head.dependencyCount > 0)) {
             return 0;
         }
-        if (path.runningCount == 0 && !path.failed && head.oldest) {
+        if (path.runningCount == 0 && !path.failed && head.dependencyCount == 0 && head == context.graph().findFirstHead()) {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }

@@ -30,7 +30,7 @@ final class EvaluationSchedule {
         if (!head.due) {
             head.due = true;
             Head last = orderedDueHeads.peekLast();
-            (last == null || last.index < head.index ? orderedDueHeads : otherDueHeads).add(head);
+            (last == null || last.rank < head.rank ? orderedDueHeads : otherDueHeads).add(head);
         }
     }
 
@@ -82,7 +82,7 @@ final class EvaluationSchedule {
     private @Nullable Head pollOldestHead() {
         Head ordered = orderedDueHeads.peek();
         Head other = otherDueHeads.peek();
-        return other == null || (ordered != null && ordered.index < other.index)
+        return other == null || (ordered != null && ordered.rank < other.rank)
                 ? orderedDueHeads.poll()
                 : otherDueHeads.poll();
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's state for one change in the {@link PlanningWindow}. */
 final class Head {
-    static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.index, right.index);
+    static final Comparator<Head> QUEUE_ORDER = (left, right) -> Long.compare(left.rank, right.rank);
 
     private static final double MIN_PROBABILITY = 1e-6;
     private static final double ABSOLUTE_TOLERANCE = 5e-4;
@@ -24,7 +24,7 @@ final class Head {
 
     final PendingChange change;
     final ChangeId id;
-    final long index;
+    final long rank;
     final long acceptedAtMs;
     final ChangeBelief belief;
     final int targetCount;
@@ -70,11 +70,11 @@ final class Head {
     int proposedBuildCount;
 
     /** The design of the probe that was proposed last. */
-    ProbeDesign probeDesign = ProbeDesign.ALONE;
+    @Nullable ProbeDesign probeDesign;
 
     int finishedProbeCount;
     boolean urgent;
-    boolean oldest;
+    
 
     /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
     boolean rejectable;
@@ -116,14 +116,14 @@ final class Head {
         this.change = change;
         this.id = change.getId();
         this.belief = belief;
-        this.index = belief.getIndex();
+        this.rank = belief.getRank();
         this.targetCount = belief.getTargetCount();
         this.bit = bit;
         this.acceptedAtMs = change.getAcceptedAtMs();
         this.urgent = isUrgent(change);
-        this.pathKey = HashCommon.murmurHash3(index + 1);
-        this.fundingEntry = new HeadEntry(this, index);
-        this.preemptionEntry = new HeadEntry(this, -index);
+        this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
+        this.fundingEntry = new HeadEntry(this, rank);
+        this.preemptionEntry = new HeadEntry(this, ~rank);
         this.outcomes = new DependencyOutcomes<>(this, 1);
         this.outcomesGivenParent = outcomes;
     }

@@ -1,5 +1,7 @@
 package io.mergeq.planner.adaptive;
 
+import org.jspecify.annotations.Nullable;
+
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
@@ -36,6 +38,7 @@ final class HeadEvaluator {
     /** The heads for which the previous round proposed builds. */
     private final List<Head> proposedHeads = new ArrayList<>();
 
+    private @Nullable Head firstHead;
     private boolean urgencyChanged;
     private long nowMs;
     private long workCount;
@@ -79,7 +82,7 @@ final class HeadEvaluator {
 
     /** Lowers the values of other probes that would cover the same conflicts as the new probe of {@code head}. */
     void observeProbe(Head head) {
-        if (head.probeDesign.pooledValue() * context.parameters().poolWeight() > allocator.getMeanPrice() / 2) {
+        if (head.probeDesign != null && head.probeDesign.pooledValue() * context.parameters().poolWeight() > allocator.getMeanPrice() / 2) {
             for (Head dependency : graph.listDependencies(head)) {
                 dependency.updateUncoveredRisk(context.parameters());
                 dependency.outdated = true;
@@ -100,6 +103,7 @@ final class HeadEvaluator {
         workCount += head.dependencyCount + head.dependentCount;
         allocator.removeHead(head);
         verdicts.removeHead(head);
+        graph.removeHead(head);
     }
 
     /** Empties the work lists of a planner that runs no rounds, as on a follower. */
@@ -153,11 +157,10 @@ final class HeadEvaluator {
             startSweep();
             return true;
         }
-        Head oldest =
-                graph.getHeads().isEmpty() ? null : graph.getHeads().iterator().next();
-        if (oldest != null && !oldest.oldest) {
-            oldest.oldest = true;
-            schedule.markDue(oldest);
+        Head first = graph.findFirstHead();
+        if (first != null && first != firstHead) {
+            firstHead = first;
+            schedule.markDue(first);
         }
         Head head = schedule.pollDueHead();
         if (head != null) {

@@ -1,8 +1,12 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.planner.inference.ChangeBelief;
+import java.util.HashMap;
+
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.inference.OutcomeModel;
+import it.unimi.dsi.fastutil.objects.ObjectRBTreeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -17,13 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class HeadGraph {
     private static final int NEAR_DEPENDENCY_COUNT = 24;
 
-    private final Map<ChangeId, Head> heads = new LinkedHashMap<>();
+    private final Map<ChangeId, Head> heads = new HashMap<>();
+    private final ObjectRBTreeSet<Head> orderedHeads = new ObjectRBTreeSet<>(Head.QUEUE_ORDER);
     private final BitSet usedBits = new BitSet();
     private final List<@Nullable Head> headsByBit = new ArrayList<>();
 
     /** Returns the heads in queue order. */
     Collection<Head> getHeads() {
-        return heads.values();
+        return orderedHeads;
+    }
+
+    @Nullable Head findFirstHead() {
+        return orderedHeads.isEmpty() ? null : orderedHeads.first();
     }
 
     @Nullable
@@ -44,36 +53,46 @@ final class HeadGraph {
         return listHeads(head.dependents, head.dependentCount);
     }
 
-    /** Adds {@code change} to the graph and to {@code model}, after all of its dependencies. */
-    Head addHead(PendingChange change, OutcomeModel model) {
-        Head head = new Head(change, model.addChange(change.getSpec()), usedBits.nextClearBit(0));
+    /** Adds {@code change}, after all of its dependencies. It has dependents among its {@code neighbors} after a move. */
+    Head addHead(PendingChange change, ChangeBelief belief, List<OutcomeModel.Neighbor> neighbors) {
+        Head head = new Head(change, belief, usedBits.nextClearBit(0));
         usedBits.set(head.bit);
         if (head.bit == headsByBit.size()) {
             headsByBit.add(null);
         }
         headsByBit.set(head.bit, head);
         heads.put(head.id, head);
+        orderedHeads.add(head);
         double sharedSum = 0;
         double maxSharedSum = Double.MIN_NORMAL;
-        for (OutcomeModel.Dependency edge : model.findDependencies(head.belief)) {
-            Head dependency = getHead(edge.change().getId());
-            head.dependencies.set(dependency.bit);
-            dependency.dependents.set(head.bit);
-            dependency.dependentCount++;
-            if (head.dependencyCount++ < NEAR_DEPENDENCY_COUNT || edge.isPredecessor()) {
-                head.nearDependencies.add(dependency);
+        for (OutcomeModel.Neighbor neighbor : neighbors) {
+            Head other = getHead(neighbor.change().getId());
+            if (other.rank > head.rank) {
+                addEdge(other, head, true);
+                other.builds.forEach(tracked -> tracked.addDependency(head));
+            } else {
+                addEdge(head, other, head.dependencyCount < NEAR_DEPENDENCY_COUNT || neighbor.isPredecessor());
+                sharedSum += (double) neighbor.sharedTargetCount() / other.targetCount;
+                maxSharedSum += Math.min(1, (double) head.targetCount / other.targetCount);
             }
-            sharedSum += (double) edge.sharedTargetCount() / dependency.targetCount;
-            maxSharedSum += Math.min(1, (double) head.targetCount / dependency.targetCount);
         }
         Collections.reverse(head.nearDependencies);
         head.overlap = Math.min(1, sharedSum / maxSharedSum);
-        PendingChange parent = change.getPendingParent();
-        if (parent != null) {
-            head.parent = getHead(parent.getId());
-            head.parent.children.add(head);
-        }
         return head;
+    }
+
+    private static void addEdge(Head dependent, Head dependency, boolean isNear) {
+        dependent.dependencies.set(dependency.bit);
+        dependent.dependencyCount++;
+        dependency.dependents.set(dependent.bit);
+        dependency.dependentCount++;
+        if (isNear) {
+            dependent.nearDependencies.add(dependency);
+        }
+        if (dependent.change.getPendingParent() == dependency.change) {
+            dependent.parent = dependency;
+            dependency.children.add(dependent);
+        }
     }
 
     void removeHead(Head head) {
@@ -90,6 +109,7 @@ final class HeadGraph {
             head.parent.children.remove(head);
         }
         heads.remove(head.id);
+        orderedHeads.remove(head);
         headsByBit.set(head.bit, null);
         usedBits.clear(head.bit);
         head.markResolved();

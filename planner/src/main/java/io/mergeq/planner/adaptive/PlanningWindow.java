@@ -32,6 +32,7 @@ final class PlanningWindow {
     private static final int EXAMINATIONS_PER_DEPARTURE = 100;
 
     private final QueueView queue;
+    private final HeadGraph graph;
     private final OutcomeModel model;
 
     // Both are in queue order, and all waiting changes precede the unexamined ones.
@@ -39,25 +40,37 @@ final class PlanningWindow {
     private final ObjectLinkedOpenHashSet<ChangeId> unexamined = new ObjectLinkedOpenHashSet<>();
 
     private final Set<String> waitingTargets = new HashSet<>();
-    private int size;
+    
     private long departureCount;
 
-    PlanningWindow(QueueView queue, OutcomeModel model) {
+    PlanningWindow(QueueView queue, HeadGraph graph, OutcomeModel model) {
+ this.graph = graph;
         this.queue = queue;
         this.model = model;
-        queue.getPendingChanges().forEach(change -> addChange(change.getId()));
+        reloadChanges();
+    }
+
+    /** Reads the changes outside the window, and their order, from the queue. */
+    void reloadChanges() {
+        waiting.clear();
+        waitingTargets.clear();
+        unexamined.clear();
+        for (PendingChange change : queue.getPendingChanges()) {
+            if (graph.findHead(change.getId()) == null) {
+                addChange(change.getId());
+            }
+        }
     }
 
     void addChange(ChangeId id) {
         unexamined.add(id);
     }
 
-    /** Removes a change that has left the queue. {@code wasAdmitted} says whether it was in the window. */
-    void removeChange(ChangeId id, boolean wasAdmitted) {
+    void removeChange(ChangeId id) {
         waiting.remove(id);
         unexamined.remove(id);
-        size -= wasAdmitted ? 1 : 0;
-        if (++departureCount * EXAMINATIONS_PER_DEPARTURE >= waiting.size() || departureCount >= size) {
+        
+        if (++departureCount * EXAMINATIONS_PER_DEPARTURE >= waiting.size() || departureCount >= graph.getHeads().size()) {
             departureCount = 0;
             waitingTargets.clear();
             while (!waiting.isEmpty()) {
@@ -68,8 +81,7 @@ final class PlanningWindow {
 
     boolean canExamineChange() {
         return !unexamined.isEmpty()
-                && size
-                        < Math.max(
+                && graph.getHeads().size() < Math.max(
                                 MIN_CHANGE_LIMIT,
                                 (long) CHANGES_PER_SLOT * queue.getLedger().getBudget())
                 && model.getSize() < MAX_MODEL_SIZE;
@@ -81,12 +93,12 @@ final class PlanningWindow {
         PendingChange change = Objects.requireNonNull(queue.findPendingChange(unexamined.removeFirst()));
         ChangeSpec spec = change.getSpec();
         double depthLimit = Bounds.clamp(queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
-        if (hasWaitingDependency(spec) || (size >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
+        if (hasWaitingDependency(spec) || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
             waiting.add(spec.id());
             waitingTargets.addAll(spec.targets());
             return null;
         }
-        size++;
+        
         return change;
     }
 

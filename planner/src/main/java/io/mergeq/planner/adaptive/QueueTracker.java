@@ -1,5 +1,10 @@
 package io.mergeq.planner.adaptive;
 
+import java.util.Arrays;
+import io.mergeq.planner.inference.ChangeBelief;
+import io.mergeq.core.queue.FinalState;
+import java.util.stream.Stream;
+
 import io.mergeq.core.ledger.BuildKind;
 
 import io.mergeq.core.Build;
@@ -36,20 +41,24 @@ final class QueueTracker implements QueueObserver {
     /** The cancelling builds whose slots will soon be free. */
     private final Set<BuildId> cancellingBuilds = new HashSet<>();
 
-    // These depend on the queue's order, so a move replaces them.
-    private OutcomeModel model;
-    private PlanningWindow window;
-    private HeadGraph graph;
-    private HeadEvaluator evaluator;
+    private final HeadGraph graph = new HeadGraph();
+    private final OutcomeModel model;
+    private final PlanningWindow window;
+    private final HeadEvaluator evaluator;
 
-    private boolean moved;
-    private long earlierWorkCount;
+    /** The changes that the current transition has moved. */
+    private final Set<ChangeId> movedChanges = new HashSet<>();
+
+    private long examinedCount;
 
     QueueTracker(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
         this.queue = queue;
         this.parameters = parameters;
         recentOutcomes.forEach(this::learnOutcome);
-        initializeWindow();
+        this.model = new OutcomeModel(priors, parameters);
+        this.window = new PlanningWindow(queue, graph, model);
+        DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
+        this.evaluator = new HeadEvaluator(new CandidateStream.Context(queue, graph, costs, durations, parameters), model, priors, cancellingBuilds::size);
     }
 
     HeadEvaluator getEvaluator() {
@@ -61,15 +70,15 @@ final class QueueTracker implements QueueObserver {
     }
 
     long getWorkCount() {
-        return earlierWorkCount + model.getWorkCount() + evaluator.getWorkCount();
+        return examinedCount + model.getWorkCount() + evaluator.getWorkCount();
     }
 
     /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
     void completeTransition() {
-        if (moved) {
-            moved = false;
-            earlierWorkCount = getWorkCount();
-            initializeWindow();
+        if (!movedChanges.isEmpty()) {
+            movedChanges.stream().flatMap(id -> Stream.ofNullable(queue.findPendingChange(id))).sorted(PendingChange.QUEUE_ORDER).forEach(this::insertMovedChange);
+            movedChanges.clear();
+            window.reloadChanges();
         }
         admitNextChange();
         evaluator.discardBacklogIfIdle();
@@ -80,12 +89,10 @@ final class QueueTracker implements QueueObserver {
         if (!window.canExamineChange()) {
             return false;
         }
-        earlierWorkCount++;
+        examinedCount++;
         PendingChange change = window.examineChange();
         if (change != null) {
-            Head head = graph.addHead(change, model);
-            evaluator.addHead(head);
-            restoreBuilds(head);
+            addHead(change);
         }
         return true;
     }
@@ -114,13 +121,16 @@ final class QueueTracker implements QueueObserver {
     @Override
     public void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome) {
         Head head = graph.findHead(id);
-        window.removeChange(id, head != null);
         if (outcome != null) {
             learnOutcome(outcome);
         }
-        if (head == null) {
-            return;
+        if (head != null) {
+            removeHead(head, outcome);
         }
+        window.removeChange(id);
+    }
+
+    private void removeHead(Head head, @Nullable ChangeOutcome outcome) {
         if (outcome == null) {
             model.discardFailures(head.belief, build -> true);
         } else if (outcome.isLanded() || head.rejectable) {
@@ -131,16 +141,16 @@ final class QueueTracker implements QueueObserver {
         }
         if (outcome != null && outcome.verdict() instanceof Verdict.Landed landed) {
             model.removeLandedChange(head.belief, landed.mainlineIndex());
+            evaluator.removeHead(head, /* landed= */ true);
         } else {
-            model.discardChange(head.belief, queue.getLastBuildId());
+            discardHead(head);
         }
-        evaluator.removeHead(head, outcome != null && outcome.isLanded());
-        graph.removeHead(head);
     }
 
     @Override
-    public void observeMove() {
-        moved = true;
+    public void observeMove(ChangeId id) {
+        movedChanges.add(id);
+        observeDeparture(id, null);
     }
 
     @Override
@@ -163,7 +173,7 @@ final class QueueTracker implements QueueObserver {
     public void observeFunding(BuildSpec spec) {
         Head head = graph.findHead(spec.head());
         Build build = queue.getLedger().findChargedBuild(spec.id());
-        if (head == null || build == null || moved) {
+        if (head == null || build == null ) {
             return;
         }
         head.builds.add(new TrackedBuild(build, head, graph));
@@ -204,16 +214,26 @@ final class QueueTracker implements QueueObserver {
         evaluator.updateHead(head);
     }
 
-    private void initializeWindow() {
-        model = new OutcomeModel(priors, parameters);
-        window = new PlanningWindow(queue, model);
-        graph = new HeadGraph();
-        DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
-        evaluator = new HeadEvaluator(
-                new CandidateStream.Context(queue, graph, costs, durations, parameters),
-                model,
-                priors,
-                cancellingBuilds::size);
+    private Head addHead(PendingChange change) {
+        ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
+        Head head = graph.addHead(change, belief, model.findNeighbors(belief));
+        evaluator.addHead(head);
+        restoreBuilds(head);
+        return head;
+    }
+
+    private void discardHead(Head head) {
+        model.discardChange(head.belief, queue.getLastBuildId());
+        evaluator.removeHead(head, /* landed= */ false);
+    }
+
+    /** Keeps the rule that all dependencies of a change in the window are in it too. */
+    private void insertMovedChange(PendingChange change) {
+        if (change.allDependenciesMatch(dependency -> graph.findHead(dependency.getId()) != null)) {
+            Arrays.stream(graph.listDependents(addHead(change))).forEach(evaluator::updateHead);
+        } else if (change.getDependents().stream().anyMatch(dependent -> graph.findHead(dependent.getId()) != null)) {
+            graph.getHeads().stream().filter(head -> head.rank > change.getRank()).toList().forEach(this::discardHead);
+        }
     }
 
     private void learnOutcome(ChangeOutcome outcome) {

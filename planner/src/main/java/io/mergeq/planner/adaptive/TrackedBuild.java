@@ -30,13 +30,27 @@ final class TrackedBuild {
         this.build = build;
         List<ChangeBelief> listed = new ArrayList<>();
         for (PendingChange change : isProbe() ? build.getIncludedDependencies() : build.getOmittedDependencies()) {
-            Head dependency = graph.getHead(change.getId());
+            Head dependency = graph.findHead(change.getId());
+ if (dependency == null) {
+ // The same transition has moved it, and addDependency follows.
+ continue;
+}
             listed.add(dependency.belief);
             (isProbe() ? pooled : excluded).add(dependency);
         }
         this.tree = new BuildTree(build.getSpec(), head.belief, listed);
         this.pooledShare = pooled.size() / (head.dependencyCount + 1.0);
         pooled.forEach(dependency -> dependency.poolCoverage += pooledShare);
+    }
+
+    /** Adds a dependency that was moved. */
+    void addDependency(Head dependency) {
+        boolean isIncluded = build.includesDependency(dependency.change);
+        tree.addDependency(dependency.belief, isIncluded);
+        if (!isIncluded && !isProbe()) {
+            excluded.add(dependency);
+            excluded.sort(Head.QUEUE_ORDER);
+        }
     }
 
     /** Records that the build no longer runs. */

@@ -182,7 +182,7 @@ public final class BestFirstPlanner implements Planner {
         }
 
         @Override
-        public void observeMove() {
+        public void observeMove(ChangeId id) {
             moved = true;
         }
 

@@ -104,7 +104,7 @@ public final class QueueOrderPlanner implements Planner {
         }
 
         @Override
-        public void observeMove() {
+        public void observeMove(ChangeId id) {
             needsFullScan = true;
         }
 

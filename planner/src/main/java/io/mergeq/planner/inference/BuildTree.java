@@ -1,5 +1,7 @@
 package io.mergeq.planner.inference;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 import org.jspecify.annotations.Nullable;
 
 import io.mergeq.core.ledger.BuildId;
@@ -19,7 +21,10 @@ public final class BuildTree {
     @Nullable ChangeBelief culprit;
 
     private final long mainlineLength;
-    private final long[] listedIndexes;
+    private final LongArrayList listedRanks;
+
+    /** The changes that entered the model after this many others are not in the tree. */
+    private long knownChangeCount;
 
     /**
      * Creates the tree of {@code build}.
@@ -32,19 +37,33 @@ public final class BuildTree {
         this.isProbe = build.kind() == BuildKind.PROBE;
         this.fundedAtMs = build.fundedAtMs();
         this.mainlineLength = build.mainlineLength();
-        this.listedIndexes = new long[listedDependencies.size()];
-        Arrays.setAll(listedIndexes, index -> listedDependencies.get(index).getIndex());
+        this.knownChangeCount = head.ordinal + 1;
+        this.listedRanks = new LongArrayList(listedDependencies.size());
+        listedDependencies.forEach(dependency -> listedRanks.add(dependency.getRank()));
+    }
+
+    /** Adds a dependency that has entered the model after the head, because it was moved. */
+    public void addDependency(ChangeBelief dependency, boolean isIncluded) {
+        knownChangeCount = dependency.ordinal + 1;
+        listedRanks.rem(dependency.getRank());
+        if (isIncluded == isProbe) {
+            listedRanks.add(-1 - findRank(dependency), dependency.getRank());
+        }
+    }
+
+    private int findRank(ChangeBelief change) {
+        return Arrays.binarySearch(listedRanks.elements(), 0, listedRanks.size(), change.getRank());
     }
 
     /** Returns whether the build contains {@code change}, which must share a target with its head. */
     boolean containsChange(ChangeBelief change) {
-        if (change.getIndex() >= head.getIndex()) {
+        if (change.getRank() >= head.getRank()) {
             return change == head;
         }
-        if (buildId.value() > change.lastBuildId) {
+        if (buildId.value() > change.lastBuildId || change.ordinal >= knownChangeCount) {
             return false;
         }
         return change.mainlineIndex < mainlineLength
-                || (Arrays.binarySearch(listedIndexes, change.getIndex()) >= 0) == isProbe;
+                || (findRank(change) >= 0) == isProbe;
     }
 }

@@ -18,6 +18,10 @@ public final class ChangeBelief {
     private static final double MIN_RESIDUAL_RISK = 0.005;
 
     final ChangeSpec spec;
+
+    /** The number of changes that entered the model earlier. */
+    final long ordinal;
+
     final List<TargetEntry> entries;
     final List<Suspicion> suspicions = new ArrayList<>(0);
 
@@ -48,7 +52,7 @@ public final class ChangeBelief {
 
     boolean isPredecessor;
 
-    private final long index;
+    private final long rank;
     private final Collection<ChangeBelief> staleBeliefs;
     private double pairWeight;
     private double initialPairWeight = 1;
@@ -62,9 +66,10 @@ public final class ChangeBelief {
     private boolean stale;
     private boolean removed;
 
-    ChangeBelief(ChangeSpec spec, long index, Collection<ChangeBelief> staleBeliefs) {
+    ChangeBelief(ChangeSpec spec, long rank, long ordinal, Collection<ChangeBelief> staleBeliefs) {
         this.spec = spec;
-        this.index = index;
+        this.rank = rank;
+        this.ordinal = ordinal;
         this.entries = new ArrayList<>(spec.targets().size());
         this.staleBeliefs = staleBeliefs;
     }
@@ -73,9 +78,9 @@ public final class ChangeBelief {
         return spec.id();
     }
 
-    /** Returns the number of changes that the model received earlier. Every dependency has a smaller index. */
-    public long getIndex() {
-        return index;
+    /** Returns the key of the queue order. Every dependency has a smaller one. */
+    public long getRank() {
+        return rank;
     }
 
     public int getTargetCount() {
@@ -122,12 +127,12 @@ public final class ChangeBelief {
 
     /** Returns the probability of an undiscovered conflict with a dependency. */
     public double getUntestedConflictProbability() {
-        return (1 - blameProbability) * conflictOddsPerWeight * Math.max(0, untestedPairWeight);
+        return (1 - blameProbability) * conflictOddsPerWeight * initialPairWeight * getUntestedConflictShare();
     }
 
     /** Returns the share of the possible conflicts that no passed build has ruled out. */
     public double getUntestedConflictShare() {
-        return Math.max(0, untestedPairWeight) / initialPairWeight;
+        return Math.max(0, Math.min(1, untestedPairWeight / initialPairWeight));
     }
 
     public double getFlakeProbability() {
@@ -161,7 +166,7 @@ public final class ChangeBelief {
 
     /** Divides {@code probability} among the partners of all entries. */
     void setConflictPrior(double probability) {
-        initialPairWeight = Math.max(Double.MIN_NORMAL, untestedPairWeight);
+        initialPairWeight = Math.max(1 / NARROW_TARGET_COUNT, untestedPairWeight);
         conflictOddsPerWeight = probability / initialPairWeight;
     }
 

@@ -193,7 +193,7 @@ public final class FailureGroup {
         failures.addAll(accepted);
         accepted.clear();
         // The failures of earlier heads have fewer possible causes, so they say most.
-        failures.sort(Comparator.comparingLong(failure -> failure.tree().head.getIndex()));
+        failures.sort(Comparator.comparingLong(failure -> failure.tree().head.getRank()));
     }
 
     /** Returns the mask of a resolved head's failure, or of the last one of a cause that explains many, or 0. */

@@ -1,5 +1,8 @@
 package io.mergeq.planner.inference;
 
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.PendingChange;
+
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.PlannerParameters;
@@ -39,9 +42,12 @@ public final class OutcomeModel {
     /** A failure that names no target joins a group whose suspects have at least this share of its risk. */
     private static final double MIN_GROUP_SHARE = 0.1;
 
+    private static final double MIN_DEFECT_SHARE = 0.7;
+    private static final ChangeSpec LANDED_CHANGES = new ChangeSpec(ChangeId.MAINLINE, "", "", List.of(ChangeSpec.ALL_TARGETS), 0, null);
+
     private final FailurePriors priors;
     private final PlannerParameters parameters;
-    private final TargetIndex targets = new TargetIndex();
+    private final TargetRank targets = new TargetRank();
     private final Set<FailureGroup> groups = new LinkedHashSet<>();
     private final Set<FailureGroup> dueGroups = new LinkedHashSet<>();
 
@@ -55,27 +61,34 @@ public final class OutcomeModel {
     private long workCount;
 
     /**
-     * One dependency of a change.
+     * A change that shares a target with another.
      *
-     * @param isPredecessor whether it directly precedes that change on some target
+     * @param isPredecessor whether it directly precedes the other on some target
      */
-    public record Dependency(ChangeBelief change, int sharedTargetCount, boolean isPredecessor) {}
+    public record Neighbor(ChangeBelief change, int sharedTargetCount, boolean isPredecessor) {}
 
     public OutcomeModel(FailurePriors priors, PlannerParameters parameters) {
         this.priors = priors;
         this.parameters = parameters;
     }
 
-    /** Adds the change {@code spec}, after all of its dependencies. */
-    public ChangeBelief addChange(ChangeSpec spec) {
-        ChangeBelief belief = new ChangeBelief(spec, addedCount++, staleBeliefs);
+    /** Adds {@code change}, after all of its dependencies. {@code mainlineLength} changes have landed. */
+    public ChangeBelief addChange(PendingChange change, long mainlineLength) {
+        ChangeSpec spec = change.getSpec();
+        ChangeBelief belief = new ChangeBelief(spec, change.getRank(), addedCount++, staleBeliefs);
         targets.addChange(belief);
+        if (mainlineLength > 0 && !(change.getConclusiveBuilds().isEmpty() && change.getRunningBuilds().isEmpty())) {
+            // One partner stands for the dependencies that have landed since the earlier builds, which may omit them.
+            ChangeBelief landed = new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, staleBeliefs);
+            landed.mainlineIndex = mainlineLength - 1;
+            landed.markRemoved();
+            belief.entries.forEach(entry -> entry.addPartner(landed));
+        }
         double risk = priors.getDefectProbability(spec);
 
-        double conflictRisk =
-                belief.untestedPairWeight == 0 ? 0 : parameters.conflictPriorWeight() * priors.getConflictProbability();
-        belief.setConflictPrior(conflictRisk);
-        belief.defectPrior = Math.max(risk * 0.7, risk - conflictRisk);
+        belief.setConflictPrior(priors.getConflictProbability());
+        // The learned risk includes that of conflicts.
+        belief.defectPrior = Math.max(risk * MIN_DEFECT_SHARE, risk - belief.getUntestedConflictProbability());
         belief.intermittentPrior =
                 parameters.intermittentPrior() + parameters.intermittentGain() * priors.getIntermittentProbability();
         belief.flakePrior = priors.getFlakeProbability(spec);
@@ -85,26 +98,27 @@ public final class OutcomeModel {
         return belief;
     }
 
-    /** Returns the dependencies of {@code change}, which must be the change that was added last, newest first. */
-    public List<Dependency> findDependencies(ChangeBelief change) {
-        List<ChangeBelief> dependencies = new ArrayList<>();
+    /** Returns the dependents and dependencies of {@code change}, in reverse queue order. */
+    public List<Neighbor> findNeighbors(ChangeBelief change) {
+        List<ChangeBelief> neighbors = new ArrayList<>();
         for (TargetEntry entry : change.entries) {
             List<TargetEntry> entries = entry.target.entries;
             workCount += entries.size();
-            for (int index = entries.size() - 2; index >= 0; index--) {
-                ChangeBelief dependency = entries.get(index).change;
-                dependency.isPredecessor |= index == entries.size() - 2;
-                if (dependency.sharedTargetCount++ == 0) {
-                    dependencies.add(dependency);
+            int aheadCount = entry.target.countAhead(change);
+            for (int index = entries.size() - 1; index >= 0; index--) {
+                ChangeBelief neighbor = entries.get(index).change;
+                neighbor.isPredecessor |= index == aheadCount - 1;
+                if (index != aheadCount && neighbor.sharedTargetCount++ == 0) {
+                    neighbors.add(neighbor);
                 }
             }
         }
-        dependencies.sort((left, right) -> Long.compare(right.getIndex(), left.getIndex()));
-        List<Dependency> result = new ArrayList<>(dependencies.size());
-        for (ChangeBelief dependency : dependencies) {
-            result.add(new Dependency(dependency, dependency.sharedTargetCount, dependency.isPredecessor));
-            dependency.sharedTargetCount = 0;
-            dependency.isPredecessor = false;
+        neighbors.sort((left, right) -> Long.compare(right.getRank(), left.getRank()));
+        List<Neighbor> result = new ArrayList<>(neighbors.size());
+        for (ChangeBelief neighbor : neighbors) {
+            result.add(new Neighbor(neighbor, neighbor.sharedTargetCount, neighbor.isPredecessor));
+            neighbor.sharedTargetCount = 0;
+            neighbor.isPredecessor = false;
         }
         return result;
     }
@@ -153,7 +167,7 @@ public final class OutcomeModel {
         for (TargetEntry headEntry : tree.head.entries) {
             TargetState target = headEntry.target;
             for (TargetEntry entry : target.entries) {
-                if (entry.change.getIndex() > tree.head.getIndex()) {
+                if (entry.change.getRank() > tree.head.getRank()) {
                     break;
                 }
                 workCount++;

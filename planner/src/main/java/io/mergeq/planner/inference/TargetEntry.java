@@ -21,19 +21,27 @@ final class TargetEntry {
     /** This entry's part of {@link ChangeBelief#untestedPairWeight}. */
     private double untestedPairWeight;
 
-    /** Creates the next entry of {@code target}, which may conflict with the newest {@code maxPartnerCount} others. */
+    /** Creates an entry of {@code target}, which may conflict with the preceding {@code maxPartnerCount} others. */
     TargetEntry(ChangeBelief change, TargetState target, int maxPartnerCount) {
         this.change = change;
         this.target = target;
-        int count = Math.min(maxPartnerCount, target.entries.size());
+        int aheadCount = target.countAhead(change);
+        int count = Math.min(maxPartnerCount, aheadCount);
         this.mayHavePrerequisite = count > 0;
         this.untestedPartners = count == 0 ? NO_PARTNERS : new ChangeBelief[count];
         for (int index = 0; index < count; index++) {
-            ChangeBelief partner = target.entries.get(target.entries.size() - count + index).change;
+            ChangeBelief partner = target.entries.get(aheadCount - count + index).change;
             untestedPartners[index] = partner;
             untestedPairWeight += change.getPairWeight(partner);
         }
         change.untestedPairWeight += untestedPairWeight;
+    }
+
+    void addPartner(ChangeBelief partner) {
+        untestedPartners = Arrays.copyOf(untestedPartners, untestedPartners.length + 1);
+        untestedPartners[untestedPartners.length - 1] = partner;
+        untestedPairWeight += change.getPairWeight(partner);
+        change.untestedPairWeight += change.getPairWeight(partner);
     }
 
     /** Rules out the defect, and the conflicts that {@code tree} exercised. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The {@link TargetState} of each target in use. A change that affects every target has an entry in all of them. */
-final class TargetIndex {
+final class TargetRank {
     /** On each target, conflicts are modelled with at most this many of the newest dependencies. */
     private static final int MAX_PARTNERS_PER_TARGET = 400;
 
@@ -16,7 +16,7 @@ final class TargetIndex {
     private final Map<String, TargetState> targets = new LinkedHashMap<>();
     private final TargetState wildcard = new TargetState(ChangeSpec.ALL_TARGETS);
 
-    /** Creates the entries of {@code change}, which follows all of its dependencies. */
+    /** Creates the entries of {@code change}, and makes it a partner of those that it was moved ahead of. */
     void addChange(ChangeBelief change) {
         List<TargetState> affected = new ArrayList<>(change.spec.targets().size());
         if (change.spec.affectsAllTargets()) {
@@ -33,6 +33,9 @@ final class TargetIndex {
         int maxPartnerCount = Math.min(MAX_PARTNERS_PER_TARGET, 1 + MAX_PARTNERS_PER_CHANGE / affected.size());
         for (TargetState target : affected) {
             addEntry(new TargetEntry(change, target, maxPartnerCount));
+            for (int index = target.countAhead(change) + 1; index < target.entries.size(); index++) {
+                target.entries.get(index).addPartner(change);
+            }
         }
     }
 

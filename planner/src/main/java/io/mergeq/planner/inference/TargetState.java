@@ -27,8 +27,17 @@ final class TargetState {
     }
 
     void addEntry(TargetEntry entry) {
-        entries.add(entry);
+        entries.add(countAhead(entry.change), entry);
         entry.change.excessFlakeRate += excessFlakeRate;
+    }
+
+    /** Returns the number of entries that precede {@code change}, in time linear in the number of the others. */
+    int countAhead(ChangeBelief change) {
+        int count = entries.size();
+        while (count > 0 && entries.get(count - 1).change.getRank() >= change.getRank()) {
+            count--;
+        }
+        return count;
     }
 
     double getExcessFlakeRate() {
