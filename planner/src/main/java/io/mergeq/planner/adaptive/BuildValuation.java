@@ -55,10 +55,12 @@ final class BuildValuation {
         head.informationRate = informationRate;
         double suspicion = parameters.suspicionWeight() * Bounds.min(head.blame, 1 - head.blame);
         double defect = belief.getUntestedDefectProbability();
-        this.isUncertain = !head.rejectable && suspicion + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
+        this.isUncertain =
+                !head.rejectable && suspicion + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
         this.defectUncertainty = isUncertain ? defect + suspicion * (1 - belief.getConflictBlameShare()) : 0;
         this.conflictUncertainty = isUncertain
-                ? parameters.conflictWeight() * (belief.getUntestedConflictProbability() + suspicion * belief.getConflictBlameShare())
+                ? parameters.conflictWeight()
+                        * (belief.getUntestedConflictProbability() + suspicion * belief.getConflictBlameShare())
                 : 0;
         this.soundProbability = belief.getSoundProbability();
         this.flakeProbability = belief.getFlakeProbability();
@@ -103,10 +105,10 @@ final class BuildValuation {
     }
 
     double getProbeValue(ProbeDesign probe) {
-        double revealed = getRevealedProbability(
-                        probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage())
-                ;
- return parameters.probeWeight() * revealed * informationRate + parameters.poolWeight() * probe.pooledValue() * probe.clarity() * head.getLandProbability();
+        double revealed =
+                getRevealedProbability(probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage());
+        return parameters.probeWeight() * revealed * informationRate
+                + parameters.poolWeight() * probe.pooledValue() * probe.clarity() * head.getLandProbability();
     }
 
     /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
@@ -129,7 +131,9 @@ final class BuildValuation {
             return path.runningCount == 0 ? soundProbability : 0;
         }
         if (path.runningCount < path.missingPassCount) {
-            return path.runningCount == 0 ? 1 : soundProbability;
+            return path.runningCount == 0
+                    ? 1
+                    : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
         double flakeNeed = parameters.flakeWeight() * soundProbability;
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {

@@ -84,12 +84,12 @@ final class CandidateStream {
         boolean mayProbe = head.finishedProbeCount < MAX_PROBE_COUNT && dependencies.length > 0;
         for (TrackedBuild tracked : head.builds) {
             if (tracked.build.getRecord().state() == BuildState.RUNNING) {
-                
+
                 if (tracked.isProbe() && head.probeDesign == null) {
-// Another planner funded it.
- head.probeDesign = designProbe(dependencies);
-}
- mayProbe &= !tracked.isProbe();
+                    // Another planner funded it.
+                    head.probeDesign = designProbe(dependencies);
+                }
+                mayProbe &= !tracked.isProbe();
                 addRunningBuild(tracked);
             }
         }
@@ -162,7 +162,7 @@ final class CandidateStream {
         double elapsedMs = (double) (nowMs - build.getSpec().fundedAtMs());
         double remainingMs = Bounds.max(0.1 * head.durationMs, head.durationMs - elapsedMs);
         double value;
-        
+
         ProbeDesign design = tracked.isProbe() ? head.probeDesign : null;
         if (design != null) {
             value = getProbeValue(design);
@@ -170,7 +170,7 @@ final class CandidateStream {
         } else {
             CandidatePath path = getPath(tracked.getExcluded());
             value = getPathValue(path);
-            
+
             addPathBuild(path, build.getKind(), nowMs + remainingMs);
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
@@ -183,8 +183,8 @@ final class CandidateStream {
                 SURVIVAL_EVIDENCE_SHARE * (1 - context.durations().getSurvivalRatio(elapsedMs));
         head.untestedRiskFactor = Bounds.min(head.untestedRiskFactor, 1 - detectedShare);
         if (design == null) {
- head.conflictRiskFactor = Bounds.min(head.conflictRiskFactor, 1 - detectedShare);
-}
+            head.conflictRiskFactor = Bounds.min(head.conflictRiskFactor, 1 - detectedShare);
+        }
     }
 
     private void addPathBuild(CandidatePath path, BuildKind kind, double finishMs) {
@@ -205,7 +205,10 @@ final class CandidateStream {
         if (path.isDecided() || (path.failureCount >= MAX_SPECULATIVE_FAILURES && head.dependencyCount > 0)) {
             return 0;
         }
-        if (path.runningCount == 0 && !path.failed && head.dependencyCount == 0 && head == context.graph().findFirstHead()) {
+        if (path.runningCount == 0
+                && !path.failed
+                && head.dependencyCount == 0
+                && head == context.graph().findFirstHead()) {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }

@@ -200,6 +200,11 @@ final class DelayCostModel {
     }
 
     private double getWeight(double hazard) {
-        return parameters.minCriticality() + 1 / (1 + hazard * (parameters.hazardWeight() + parameters.hazardCurvature() * hazard * (1 + hazard / 2)));
+        return parameters.minCriticality()
+                + 1
+                        / (1
+                                + hazard
+                                        * (parameters.hazardWeight()
+                                                + parameters.hazardCurvature() * hazard * (1 + hazard / 2)));
     }
 }

@@ -1,10 +1,9 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.planner.PlannerParameters;
-
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -70,11 +69,11 @@ final class Head {
     int proposedBuildCount;
 
     /** The design of the probe that was proposed last. */
-    @Nullable ProbeDesign probeDesign;
+    @Nullable
+    ProbeDesign probeDesign;
 
     int finishedProbeCount;
     boolean urgent;
-    
 
     /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
     boolean rejectable;

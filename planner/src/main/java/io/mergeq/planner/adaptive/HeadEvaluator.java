@@ -1,7 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import org.jspecify.annotations.Nullable;
-
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
@@ -10,6 +8,7 @@ import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the candidates of the heads up to date, in small steps, and turns them into the commands of a round. */
 final class HeadEvaluator {
@@ -82,7 +81,8 @@ final class HeadEvaluator {
 
     /** Lowers the values of other probes that would cover the same conflicts as the new probe of {@code head}. */
     void observeProbe(Head head) {
-        if (head.probeDesign != null && head.probeDesign.pooledValue() * context.parameters().poolWeight() > allocator.getMeanPrice() / 2) {
+        if (head.probeDesign != null
+                && head.probeDesign.pooledValue() * context.parameters().poolWeight() > allocator.getMeanPrice() / 2) {
             for (Head dependency : graph.listDependencies(head)) {
                 dependency.updateUncoveredRisk(context.parameters());
                 dependency.outdated = true;
@@ -203,7 +203,6 @@ final class HeadEvaluator {
         refreshGroups();
         schedule.startSweep(heads, nowMs);
 
-
         workCount += costs.recomputeCurves(heads, nowMs, allocator.getMeanPrice());
         if (urgencyChanged) {
             urgencyChanged = false;
@@ -234,8 +233,8 @@ final class HeadEvaluator {
                 1 - head.belief.getBlameProbability() <= context.parameters().maxFalseRejectionProbability();
         workCount++;
         boolean hasMoved = head.publishProbability();
- head.updateUncoveredRisk(context.parameters());
- if (!hasMoved) {
+        head.updateUncoveredRisk(context.parameters());
+        if (!hasMoved) {
             return 0;
         }
         double drift = Math.abs(head.getLandProbability() - previous);

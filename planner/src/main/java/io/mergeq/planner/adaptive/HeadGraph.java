@@ -1,17 +1,15 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.planner.inference.ChangeBelief;
-import java.util.HashMap;
-
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import it.unimi.dsi.fastutil.objects.ObjectRBTreeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +29,8 @@ final class HeadGraph {
         return orderedHeads;
     }
 
-    @Nullable Head findFirstHead() {
+    @Nullable
+    Head findFirstHead() {
         return orderedHeads.isEmpty() ? null : orderedHeads.first();
     }
 

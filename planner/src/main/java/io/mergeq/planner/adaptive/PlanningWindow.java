@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class PlanningWindow {
     private static final int CHANGES_PER_SLOT = 3;
     private static final int MIN_CHANGE_LIMIT = 1_000;
+
+    /** While a larger share of the budget is free, the window is never full. */
+    private static final double MAX_IDLE_SHARE = 0.1;
+
     private static final int MIN_DEPTH_LIMIT = 64;
     private static final int MAX_DEPTH_LIMIT = 2_000;
 
@@ -40,11 +44,11 @@ final class PlanningWindow {
     private final ObjectLinkedOpenHashSet<ChangeId> unexamined = new ObjectLinkedOpenHashSet<>();
 
     private final Set<String> waitingTargets = new HashSet<>();
-    
+
     private long departureCount;
 
     PlanningWindow(QueueView queue, HeadGraph graph, OutcomeModel model) {
- this.graph = graph;
+        this.graph = graph;
         this.queue = queue;
         this.model = model;
         reloadChanges();
@@ -69,8 +73,9 @@ final class PlanningWindow {
     void removeChange(ChangeId id) {
         waiting.remove(id);
         unexamined.remove(id);
-        
-        if (++departureCount * EXAMINATIONS_PER_DEPARTURE >= waiting.size() || departureCount >= graph.getHeads().size()) {
+
+        if (++departureCount * EXAMINATIONS_PER_DEPARTURE >= waiting.size()
+                || departureCount >= graph.getHeads().size()) {
             departureCount = 0;
             waitingTargets.clear();
             while (!waiting.isEmpty()) {
@@ -80,11 +85,10 @@ final class PlanningWindow {
     }
 
     boolean canExamineChange() {
-        return !unexamined.isEmpty()
-                && graph.getHeads().size() < Math.max(
-                                MIN_CHANGE_LIMIT,
-                                (long) CHANGES_PER_SLOT * queue.getLedger().getBudget())
-                && model.getSize() < MAX_MODEL_SIZE;
+        long budget = queue.getLedger().getBudget();
+        boolean hasRoom = graph.getHeads().size() < Math.max(MIN_CHANGE_LIMIT, CHANGES_PER_SLOT * budget)
+                || queue.getLedger().getFreeSlotCount() > MAX_IDLE_SHARE * budget;
+        return !unexamined.isEmpty() && hasRoom && model.getSize() < MAX_MODEL_SIZE;
     }
 
     /** Examines the next change, which requires {@link #canExamineChange}. Returns it if it enters the window. */
@@ -93,12 +97,13 @@ final class PlanningWindow {
         PendingChange change = Objects.requireNonNull(queue.findPendingChange(unexamined.removeFirst()));
         ChangeSpec spec = change.getSpec();
         double depthLimit = Bounds.clamp(queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
-        if (hasWaitingDependency(spec) || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
+        if (hasWaitingDependency(spec)
+                || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
             waiting.add(spec.id());
             waitingTargets.addAll(spec.targets());
             return null;
         }
-        
+
         return change;
     }
 

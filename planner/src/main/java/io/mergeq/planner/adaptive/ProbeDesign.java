@@ -31,7 +31,9 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
             if (isEligible(dependency, risk, parameters)) {
                 eligibleCount++;
                 singleRisk += risk;
-                uncoveredRisk += dependency.uncoveredConflictRisk * head.estimateSharedFraction(dependency) * dependency.informationRate;
+                uncoveredRisk += dependency.uncoveredConflictRisk
+                        * head.estimateSharedFraction(dependency)
+                        * dependency.informationRate;
                 pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.blame;
             } else {
                 ineligibleCount += dependency.getLandProbability();

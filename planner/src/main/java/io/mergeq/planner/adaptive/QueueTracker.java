@@ -1,16 +1,10 @@
 package io.mergeq.planner.adaptive;
 
-import java.util.Arrays;
-import io.mergeq.planner.inference.ChangeBelief;
-import io.mergeq.core.queue.FinalState;
-import java.util.stream.Stream;
-
-import io.mergeq.core.ledger.BuildKind;
-
 import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -19,15 +13,19 @@ import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueObserver;
+import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import io.mergeq.planner.prior.DurationPrior;
 import io.mergeq.planner.prior.FailurePriors;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the queue's events: it maintains the heads, passes results to the outcome model, and learns the priors. */
@@ -58,7 +56,11 @@ final class QueueTracker implements QueueObserver {
         this.model = new OutcomeModel(priors, parameters);
         this.window = new PlanningWindow(queue, graph, model);
         DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
-        this.evaluator = new HeadEvaluator(new CandidateStream.Context(queue, graph, costs, durations, parameters), model, priors, cancellingBuilds::size);
+        this.evaluator = new HeadEvaluator(
+                new CandidateStream.Context(queue, graph, costs, durations, parameters),
+                model,
+                priors,
+                cancellingBuilds::size);
     }
 
     HeadEvaluator getEvaluator() {
@@ -76,7 +78,10 @@ final class QueueTracker implements QueueObserver {
     /** Does what must wait until all events of a transition have been observed, because it reads the queue's state. */
     void completeTransition() {
         if (!movedChanges.isEmpty()) {
-            movedChanges.stream().flatMap(id -> Stream.ofNullable(queue.findPendingChange(id))).sorted(PendingChange.QUEUE_ORDER).forEach(this::insertMovedChange);
+            movedChanges.stream()
+                    .flatMap(id -> Stream.ofNullable(queue.findPendingChange(id)))
+                    .sorted(PendingChange.QUEUE_ORDER)
+                    .forEach(this::insertMovedChange);
             movedChanges.clear();
             window.reloadChanges();
         }
@@ -173,13 +178,13 @@ final class QueueTracker implements QueueObserver {
     public void observeFunding(BuildSpec spec) {
         Head head = graph.findHead(spec.head());
         Build build = queue.getLedger().findChargedBuild(spec.id());
-        if (head == null || build == null ) {
+        if (head == null || build == null) {
             return;
         }
         head.builds.add(new TrackedBuild(build, head, graph));
         if (spec.kind() == BuildKind.PROBE) {
- evaluator.observeProbe(head);
-}
+            evaluator.observeProbe(head);
+        }
         if (head.proposedBuildCount > 0) {
             head.proposedBuildCount--;
         } else {
@@ -232,7 +237,10 @@ final class QueueTracker implements QueueObserver {
         if (change.allDependenciesMatch(dependency -> graph.findHead(dependency.getId()) != null)) {
             Arrays.stream(graph.listDependents(addHead(change))).forEach(evaluator::updateHead);
         } else if (change.getDependents().stream().anyMatch(dependent -> graph.findHead(dependent.getId()) != null)) {
-            graph.getHeads().stream().filter(head -> head.rank > change.getRank()).toList().forEach(this::discardHead);
+            graph.getHeads().stream()
+                    .filter(head -> head.rank > change.getRank())
+                    .toList()
+                    .forEach(this::discardHead);
         }
     }
 
@@ -266,7 +274,10 @@ final class QueueTracker implements QueueObserver {
             model.observePass(tracked.tree);
         } else if (record.result() == BuildResult.FAILED
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
-            model.observeFailure(tracked.tree, record.failedTargets(), Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
+            model.observeFailure(
+                    tracked.tree,
+                    record.failedTargets(),
+                    Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
         } else {
             return;
         }

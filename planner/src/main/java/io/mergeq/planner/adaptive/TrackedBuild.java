@@ -10,14 +10,11 @@ import io.mergeq.planner.inference.BuildTree;
 import io.mergeq.planner.inference.ChangeBelief;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A build of a head, and its tree. */
 final class TrackedBuild {
     final Build build;
     final BuildTree tree;
-
-    
 
     private final List<Head> excluded = new ArrayList<>(0);
 
@@ -31,10 +28,10 @@ final class TrackedBuild {
         List<ChangeBelief> listed = new ArrayList<>();
         for (PendingChange change : isProbe() ? build.getIncludedDependencies() : build.getOmittedDependencies()) {
             Head dependency = graph.findHead(change.getId());
- if (dependency == null) {
- // The same transition has moved it, and addDependency follows.
- continue;
-}
+            if (dependency == null) {
+                // The same transition has moved it, and addDependency follows.
+                continue;
+            }
             listed.add(dependency.belief);
             (isProbe() ? pooled : excluded).add(dependency);
         }

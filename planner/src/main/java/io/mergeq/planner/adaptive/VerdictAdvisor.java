@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * require further passes of each change that may have an intermittent defect.
  */
 final class VerdictAdvisor {
-    private static final int MAX_CONFIRMING_PASSES = 4;
+    private static final int MAX_CONFIRMING_PASSES = 3;
 
     /** A change that is less likely to have an intermittent defect needs one pass. */
     private static final double MIN_INTERMITTENT_PROBABILITY = 0.01;
@@ -77,18 +77,25 @@ final class VerdictAdvisor {
         }
         if (head.rejectable) {
             // The state machine fails a change only while it lacks a required pass.
-            return probability > 0.5 ? VerdictRules.MAX_REQUIRED_PASSES : head.change.getRequiredPassCount();
+            int passCount = countResults(head, BuildResult.FAILED) > 0
+                    ? VerdictRules.MAX_REQUIRED_PASSES
+                    : MAX_CONFIRMING_PASSES;
+            return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
         }
         double odds = probability / (1 - head.blame);
         if (odds <= parameters.maxIntermittentOdds()) {
             return 1;
         }
-        int passCount = (int) head.change.getConclusiveBuilds().stream()
-                .filter(build -> build.getRecord().result() == BuildResult.PASSED && build.isEligibleForLanding())
-                .count();
+        int passCount = countResults(head, BuildResult.PASSED);
         for (; odds > parameters.maxIntermittentOdds() && passCount < MAX_CONFIRMING_PASSES; passCount++) {
             odds /= 2;
         }
         return Math.min(MAX_CONFIRMING_PASSES, passCount);
+    }
+
+    private static int countResults(Head head, BuildResult result) {
+        return (int) head.change.getConclusiveBuilds().stream()
+                .filter(build -> build.getRecord().result() == result && build.isEligibleForLanding())
+                .count();
     }
 }

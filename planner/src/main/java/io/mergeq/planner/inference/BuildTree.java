@@ -1,14 +1,12 @@
 package io.mergeq.planner.inference;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-
-import org.jspecify.annotations.Nullable;
-
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The changes that one build contains. Its size is that of the list from which it is created. */
 public final class BuildTree {
@@ -16,9 +14,10 @@ public final class BuildTree {
     final BuildId buildId;
     final boolean isProbe;
     final long fundedAtMs;
-    
+
     /** The change that most probably failed the build, if one stands out. */
-    @Nullable ChangeBelief culprit;
+    @Nullable
+    ChangeBelief culprit;
 
     private final long mainlineLength;
     private final LongArrayList listedRanks;
@@ -63,7 +62,6 @@ public final class BuildTree {
         if (buildId.value() > change.lastBuildId || change.ordinal >= knownChangeCount) {
             return false;
         }
-        return change.mainlineIndex < mainlineLength
-                || (findRank(change) >= 0) == isProbe;
+        return change.mainlineIndex < mainlineLength || (findRank(change) >= 0) == isProbe;
     }
 }

@@ -2,7 +2,6 @@ package io.mergeq.planner.inference;
 
 /** A hidden reason for some failures of a group. Those of one change that explain the same failures are merged. */
 final class Cause {
-    
 
     /** When the cause fails a build that contains its change and exercises its target. */
     enum Kind {
@@ -29,7 +28,7 @@ final class Cause {
     double harmfulOdds;
 
     // Temporary storage of GroupSampler.
-    
+
     double probabilitySum;
 
     Cause(Suspicion suspicion, Kind kind, long failureMask) {

@@ -39,7 +39,8 @@ public record ConflictEstimate(@Nullable ChangeId conflictsWith, List<ChangeId> 
         double totalOdds =
                 oddsByPartner.values().stream().mapToDouble(Double::doubleValue).sum();
         double conflictProbability = suspicion.getConflictShare();
-        List<ChangeBelief> ranked = oddsByPartner.keySet().stream().filter(partner -> !partner.getId().equals(ChangeId.MAINLINE))
+        List<ChangeBelief> ranked = oddsByPartner.keySet().stream()
+                .filter(partner -> !partner.getId().equals(ChangeId.MAINLINE))
                 .sorted(Comparator.comparingDouble((ChangeBelief partner) -> oddsByPartner.getOrDefault(partner, 0.0))
                         .thenComparingLong(ChangeBelief::getRank)
                         .reversed())

@@ -50,7 +50,8 @@ final class Explanation {
         this.inverseFlakeProbabilities = new double[failureCount];
         this.quantiles = new double[failureCount];
         for (int index = 0; index < failureCount; index++) {
-            inverseFlakeProbabilities[index] = 1 / Math.min(1, group.failures.get(index).flakeProbability() + excessFlakeRate);
+            inverseFlakeProbabilities[index] =
+                    1 / Math.min(1, group.failures.get(index).flakeProbability() + excessFlakeRate);
             quantiles[index] = random.nextDouble();
         }
         for (int index = 0; index < failureCount; index++) {
@@ -68,7 +69,9 @@ final class Explanation {
             logMass += Math.log(cause.odds * cause.suspicion.priorFactor);
         }
         long unexplained = ~explainedMask & (-1L >>> (Long.SIZE - quantiles.length));
-        return logMass - Math.log(computeGain(unexplained)) - Math.log(2) * Long.bitCount(explainedMask & ~certainlyExplainedMask);
+        return logMass
+                - Math.log(computeGain(unexplained))
+                - Math.log(2) * Long.bitCount(explainedMask & ~certainlyExplainedMask);
     }
 
     /** Does the first half of a Gibbs step, and returns the total of the {@link #weights} and that of adding none. */
@@ -153,7 +156,8 @@ final class Explanation {
                 previousMask = mask;
                 // Each failure that only an intermittent defect explains halves the likelihood.
                 int exponent = isIntermittent ? -Long.bitCount(mask) : Long.bitCount(cause.failureMask & uncertainMask);
-                weights[index] = cause.odds * cause.suspicion.priorFactor * (exponent == 0 ? gain : Math.scalb(gain, exponent));
+                weights[index] =
+                        cause.odds * cause.suspicion.priorFactor * (exponent == 0 ? gain : Math.scalb(gain, exponent));
                 totalWeight += weights[index];
             }
         }

@@ -48,8 +48,6 @@ public final class FailureGroup {
     private List<Suspicion> suspicions = List.of();
     private long removedFailures;
 
-    
-
     FailureGroup(@Nullable TargetState target) {
         this.target = target;
     }
@@ -130,7 +128,9 @@ public final class FailureGroup {
     private void recordCulprits() {
         failures.forEach(failure -> failure.tree().culprit = null);
         for (Suspicion suspicion : suspicions) {
-            for (long mask = suspicion.involvement > 0.9 ? suspicion.explainedFailures : 0; mask != 0; mask &= mask - 1) {
+            for (long mask = suspicion.involvement > 0.9 ? suspicion.explainedFailures : 0;
+                    mask != 0;
+                    mask &= mask - 1) {
                 failures.get(Long.numberOfTrailingZeros(mask)).tree().culprit = suspicion.change;
             }
         }

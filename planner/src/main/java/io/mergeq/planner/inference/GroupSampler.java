@@ -1,11 +1,11 @@
 package io.mergeq.planner.inference;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 /**
  * Estimates the posterior of one {@link FailureGroup} by Gibbs sampling, in time linear in the number of causes.
  *
@@ -63,7 +63,9 @@ final class GroupSampler {
             double flakes = chains.size() * flakyTargetShare * group.getMeanFlakeProbability();
             double recentRate = group.target.getExcessFlakeRate();
             // A target does not become very flaky for the builds of only one change.
-            for (double rate : group.hasSeveralHeads() ? List.of(MODERATE_FLAKE_RATE, HIGH_FLAKE_RATE) : List.of(MODERATE_FLAKE_RATE)) {
+            for (double rate : group.hasSeveralHeads()
+                    ? List.of(MODERATE_FLAKE_RATE, HIGH_FLAKE_RATE)
+                    : List.of(MODERATE_FLAKE_RATE)) {
                 logWeights.add(startChain(group, rate, Explanation.Start.NO_INTERMITTENT_CAUSES)
                         + Math.log(flakes / rate + (group.isOverflow ? recentRate : 0))
                         + group.countConcurrentPasses() * Math.log(1 - rate));

@@ -1,9 +1,8 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.PendingChange;
-
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
@@ -43,7 +42,8 @@ public final class OutcomeModel {
     private static final double MIN_GROUP_SHARE = 0.1;
 
     private static final double MIN_DEFECT_SHARE = 0.7;
-    private static final ChangeSpec LANDED_CHANGES = new ChangeSpec(ChangeId.MAINLINE, "", "", List.of(ChangeSpec.ALL_TARGETS), 0, null);
+    private static final ChangeSpec LANDED_CHANGES =
+            new ChangeSpec(ChangeId.MAINLINE, "", "", List.of(ChangeSpec.ALL_TARGETS), 0, null);
 
     private final FailurePriors priors;
     private final PlannerParameters parameters;
@@ -77,7 +77,9 @@ public final class OutcomeModel {
         ChangeSpec spec = change.getSpec();
         ChangeBelief belief = new ChangeBelief(spec, change.getRank(), addedCount++, staleBeliefs);
         targets.addChange(belief);
-        if (mainlineLength > 0 && !(change.getConclusiveBuilds().isEmpty() && change.getRunningBuilds().isEmpty())) {
+        if (mainlineLength > 0
+                && !(change.getConclusiveBuilds().isEmpty()
+                        && change.getRunningBuilds().isEmpty())) {
             // One partner stands for the dependencies that have landed since the earlier builds, which may omit them.
             ChangeBelief landed = new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, staleBeliefs);
             landed.mainlineIndex = mainlineLength - 1;

@@ -28,7 +28,10 @@ final class Suspicion {
 
     // Temporary storage of GroupSampler.
     long explainableFailures;
-    @Nullable Cause realCause;
+
+    @Nullable
+    Cause realCause;
+
     double bestCauseWeight;
 
     Suspicion(ChangeBelief change, FailureGroup group, double priorFactor) {

@@ -6,8 +6,6 @@ import java.util.Arrays;
 final class TargetEntry {
     private static final ChangeBelief[] NO_PARTNERS = {};
 
-    
-
     final ChangeBelief change;
     final TargetState target;
     int passCount;

@@ -1,8 +1,8 @@
 package io.mergeq.planner.prior;
 
-import java.util.Arrays;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -40,13 +40,16 @@ final class FailureTiming {
     /** Returns how many times likelier the time of {@code failure} is for a flake than for a real failure. */
     double getFlakeRatio(BuildRecord failure, List<BuildRecord> builds, double meanMs) {
         int bin = findBin(failure, builds, meanMs);
-        return Math.max(MIN_RATIO, Math.min(1 / MIN_RATIO, (flakeShares[bin].getMean() + 1e-3) / (defectShares[bin].getMean() + 1e-3)));
+        return Math.max(
+                MIN_RATIO,
+                Math.min(1 / MIN_RATIO, (flakeShares[bin].getMean() + 1e-3) / (defectShares[bin].getMean() + 1e-3)));
     }
 
     private static int findBin(BuildRecord failure, List<BuildRecord> builds, double meanMs) {
         long finishedAtMs = failure.spec().fundedAtMs() + failure.getDurationMs();
         for (BuildRecord build : builds) {
-            if (build.result() == BuildResult.PASSED && build.spec().fundedAtMs() + build.getDurationMs() <= finishedAtMs) {
+            if (build.result() == BuildResult.PASSED
+                    && build.spec().fundedAtMs() + build.getDurationMs() <= finishedAtMs) {
                 return countBoundsBelow(BOUNDS_AFTER_PASS, failure.getDurationMs() / (build.getDurationMs() + 1.0));
             }
         }
