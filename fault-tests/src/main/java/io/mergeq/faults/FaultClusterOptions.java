@@ -18,7 +18,6 @@ import picocli.CommandLine.Option;
 
 /** The options that locate the cluster of a fault test. */
 final class FaultClusterOptions {
-    private static final int COORDINATOR_COUNT = 3;
     private static final int WORKER_COUNT = 4;
 
     @Option(
@@ -32,8 +31,12 @@ final class FaultClusterOptions {
             names = "--base-port",
             paramLabel = "PORT",
             converter = Converters.PositiveInt.class,
-            description = "The first of 24 consecutive loopback ports. Default: free ports.")
+            description =
+                    "The first of 24 consecutive loopback ports, or 50 with five coordinators. Default: free ports.")
     private Optional<Integer> basePort = Optional.empty();
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "From 3 to 5. Default: ${DEFAULT-VALUE}.")
+    private int coordinatorCount = 3;
 
     Path createDirectory() throws IOException {
         return dataDirectory == null
@@ -49,14 +52,15 @@ final class FaultClusterOptions {
 
     FaultCluster startCluster(Path root, int budget, Timings timings, UnaryOperator<ClusterDefinition> customizer)
             throws IOException {
+        OptionChecks.checkRange("--coordinators", coordinatorCount, 3, 5);
         ClusterDirectory directory = new ClusterDirectory(root);
-        int nodePortCount = COORDINATOR_COUNT * ClusterDefinition.PORTS_PER_COORDINATOR;
-        int portCount = nodePortCount + FaultCluster.countProxyPorts(COORDINATOR_COUNT, WORKER_COUNT);
+        int nodePortCount = coordinatorCount * ClusterDefinition.PORTS_PER_COORDINATOR;
+        int portCount = nodePortCount + FaultCluster.countProxyPorts(coordinatorCount, WORKER_COUNT);
         int firstPort = basePort.orElseGet(() -> LoopbackPorts.findFreeRange(portCount));
         OptionChecks.checkRange("--base-port", firstPort, 1, HostPort.MAX_PORT + 1 - portCount);
         directory.writeLocalCluster(
                 customizer.apply(ClusterDefinition.create(
-                        Collections.nCopies(COORDINATOR_COUNT, HostPort.LOOPBACK_HOST),
+                        Collections.nCopies(coordinatorCount, HostPort.LOOPBACK_HOST),
                         firstPort,
                         budget,
                         Optional.empty())),

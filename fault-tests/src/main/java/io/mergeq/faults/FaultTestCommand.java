@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
             RandomFaultsCommand.class,
             FailoverCommand.class,
             QuorumLossCommand.class,
+            DeadCoordinatorCommand.class,
             DeadWorkerCommand.class,
             GitFaultsCommand.class,
             LoadCommand.class

@@ -2,10 +2,12 @@ package io.mergeq.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
@@ -13,6 +15,7 @@ import io.mergeq.core.queue.Verdict;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,23 @@ class FaultScenarioTest {
         environment.advanceTime(120_000);
 
         assertThat(ledger.getChargedBuilds()).isEmpty();
+    }
+
+    @Test
+    void sessionCreatedEarlyInALongOutageLosesNoBuild() {
+        cluster.addWorker(8);
+        submitChange(LONG_CHANGE, 100);
+        environment.advanceTime(2_000);
+        Set<BuildId> earlierBuilds = Set.copyOf(observed.fundedBuilds.keySet());
+
+        faults.injectFault(FaultInjector.Fault.QUORUM_LOSS, cluster.getLeader(), 200_000);
+        environment.advanceTime(230_000);
+
+        assertThat(Sets.difference(observed.fundedBuilds.keySet(), earlierBuilds))
+                .filteredOn(
+                        id -> observed.fundedBuilds.get(id).session().value().endsWith("/2"))
+                .isNotEmpty()
+                .allMatch(id -> observed.executions.containsKey(id) && observed.chargedBuilds.contains(id));
     }
 
     @Test

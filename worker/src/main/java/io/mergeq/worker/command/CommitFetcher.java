@@ -4,6 +4,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.loop.Backoff;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -41,17 +42,16 @@ final class CommitFetcher {
         List<String> commits =
                 ChangeApplier.listRequiredCommits(Objects.requireNonNull(request.mainlineCommit()), request.changes());
         Deadline deadline = Deadline.after(retryTimeout);
-        long backoffMs = INITIAL_BACKOFF_MS;
-        while (!control.isStopRequested()) {
+        Backoff backoff = new Backoff(INITIAL_BACKOFF_MS, MAX_BACKOFF_MS);
+        for (int attempt = 0; !control.isStopRequested(); attempt++) {
             Optional<String> error = awaitFetch(commits, control);
             if (error.isEmpty() || deadline.hasPassed()) {
                 return error;
             }
-            if (backoffMs == INITIAL_BACKOFF_MS) {
+            if (attempt == 0) {
                 LOGGER.warn("Retrying the fetch of build {}: {}", request.id(), error.get());
             }
-            control.awaitStopRequest(Duration.ofMillis(random.nextLong(backoffMs / 2, backoffMs)));
-            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+            control.awaitStopRequest(Duration.ofMillis(backoff.takeJitteredDelayMs(random)));
         }
         return Optional.empty();
     }

@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergeq.loop.Backoff;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,7 +65,7 @@ record ProcessMarker(long minLimit, long maxLimit) {
 
     /** Sends SIGKILL to the processes with this marker, and blocks until none is left. */
     void killProcesses() {
-        long intervalMs = 1;
+        Backoff backoff = new Backoff(1, MAX_SCAN_INTERVAL_MS);
         int emptyScanCount = 0;
         while (emptyScanCount < REQUIRED_EMPTY_SCAN_COUNT) {
             List<ProcessHandle> processes = findProcesses();
@@ -73,8 +74,7 @@ record ProcessMarker(long minLimit, long maxLimit) {
             } else {
                 emptyScanCount = 0;
                 processes.forEach(ProcessHandle::destroyForcibly);
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMs));
-                intervalMs = Math.min(2 * intervalMs, MAX_SCAN_INTERVAL_MS);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(backoff.takeDelayMs()));
             }
         }
     }
