@@ -16,11 +16,12 @@ public interface CodeHost {
     String STATUS_NAME = "mergeq";
 
     /**
-     * How {@link #readPullRequests} may be called continuously within the host's rate limits.
+     * How fast pull requests may be read continuously within the host's rate limits.
      *
-     * @param minInterval the minimum time between the calls of one thread
+     * @param minInterval the minimum time between one thread's calls of {@link #readPullRequests}
+     * @param fetchesPerSecond the maximum rate of submissions, each of which is a git fetch
      */
-    record ReadLimits(int batchSize, int threadCount, Duration minInterval) {}
+    record ReadLimits(int batchSize, int threadCount, Duration minInterval, double fetchesPerSecond) {}
 
     ReadLimits getReadLimits();
 

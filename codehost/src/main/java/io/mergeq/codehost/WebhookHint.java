@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Gitea and GitHub use the same signature header and the same fields.
  *
  * @param number the pull request, or 0
- * @param labelled whether the pull request had the queue's label
+ * @param mayBeLabelled whether the pull request may have the queue's label
  * @param commit the commit whose check has changed, or empty
  */
-public record WebhookHint(long number, boolean labelled, String commit) {
+public record WebhookHint(long number, boolean mayBeLabelled, String commit) {
     /** The path on which coordinators receive webhooks. */
     public static final String PATH = "/webhooks/code-host";
 
@@ -53,9 +53,11 @@ public record WebhookHint(long number, boolean labelled, String commit) {
         JsonNode checkRun = event.path("check_run");
         boolean ownStatus =
                 checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);
-        return new WebhookHint(
+        // Gitea's event "label_updated" can list the labels from before the update.
+boolean mayBeLabelled = event.path("action").asText().equals("label_updated") || Json.containsName(pullRequest.path("labels"), label);
+return new WebhookHint(
                 pullRequest.path("number").asLong(),
-                Json.containsName(pullRequest.path("labels"), label),
+                mayBeLabelled,
                 ownStatus
                         ? ""
                         : checkRun.path("head_sha").asText(event.path("sha").asText()));

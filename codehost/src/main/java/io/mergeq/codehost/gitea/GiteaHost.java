@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** A Gitea repository, accessed with the token of one of its administrators. */
 public final class GiteaHost implements CodeHost {
-    private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO);
+    private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO, Double.POSITIVE_INFINITY);
 
     private final CodeHostConfig config;
     private final LandingConfig landing;

@@ -85,7 +85,7 @@ public final class ReconcilerLoop implements AutoCloseable {
 
     /** Schedules the pull requests that {@code hint} concerns. It does not block. */
     public void acceptHint(WebhookHint hint) {
-        if (hint.labelled() || trackedPullRequests.containsKey(hint.number())) {
+        if (hint.mayBeLabelled() || trackedPullRequests.containsKey(hint.number())) {
             scheduleNow(hint.number());
         }
         if (!hint.commit().isEmpty()) {

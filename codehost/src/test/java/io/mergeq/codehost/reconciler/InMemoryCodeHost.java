@@ -37,7 +37,7 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public ReadLimits getReadLimits() {
-        return new ReadLimits(1, 1, Duration.ZERO);
+        return new ReadLimits(1, 1, Duration.ZERO, Double.POSITIVE_INFINITY);
     }
 
     @Override
