@@ -54,8 +54,9 @@ public record WebhookHint(long number, boolean mayBeLabelled, String commit) {
         boolean ownStatus =
                 checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);
         // Gitea's event "label_updated" can list the labels from before the update.
-boolean mayBeLabelled = event.path("action").asText().equals("label_updated") || Json.containsName(pullRequest.path("labels"), label);
-return new WebhookHint(
+        boolean mayBeLabelled = event.path("action").asText().equals("label_updated")
+                || Json.containsName(pullRequest.path("labels"), label);
+        return new WebhookHint(
                 pullRequest.path("number").asLong(),
                 mayBeLabelled,
                 ownStatus

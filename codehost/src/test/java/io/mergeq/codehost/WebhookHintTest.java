@@ -22,8 +22,10 @@ class WebhookHintTest {
     void hintNamesThePullRequestOrTheCommitOfAnotherCheck() throws IOException {
         assertThat(parseHint("{'pull_request': {'number': 7, 'labels': [{'name': 'land'}]}}"))
                 .isEqualTo(new WebhookHint(7, true, ""));
-        assertThat(parseHint("{'action': 'label_updated', 'pull_request': {'number': 7, 'labels': []}}").mayBeLabelled()).isTrue();
-assertThat(parseHint("{'sha': 'abc', 'context': 'ci'}").commit()).isEqualTo("abc");
+        assertThat(parseHint("{'action': 'label_updated', 'pull_request': {'number': 7, 'labels': []}}")
+                        .mayBeLabelled())
+                .isTrue();
+        assertThat(parseHint("{'sha': 'abc', 'context': 'ci'}").commit()).isEqualTo("abc");
         assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'ci'}}").commit())
                 .isEqualTo("abc");
         assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'mergeq'}}")

@@ -35,8 +35,8 @@ public final class GitHubHost implements CodeHost {
     public static final Duration MIN_PUSH_INTERVAL = Duration.ofSeconds(11);
 
     /**
- * At most 1,200 batches an hour, each for one point, and one more if it reads permissions. The fetches
- * leave most of GitHub's recommended 15 git reads a second to the workers. */
+     * At most 1,200 batches an hour, each for one point, and one more if it reads permissions. The fetches
+     * leave most of GitHub's recommended 15 git reads a second to the workers. */
     private static final ReadLimits READ_LIMITS = new ReadLimits(GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), 1);
 
     private static final int MAX_WRITES_PER_MINUTE = 72;

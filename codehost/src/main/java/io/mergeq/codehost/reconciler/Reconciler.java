@@ -1,8 +1,8 @@
 package io.mergeq.codehost.reconciler;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
@@ -36,7 +36,8 @@ final class Reconciler {
     private final CodeHost host;
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
-    private final StatusReporter reporter; private final RateLimiter fetchLimiter;
+    private final StatusReporter reporter;
+    private final RateLimiter fetchLimiter;
     private final Cache<String, String> landedCommitsByBranch =
             CacheBuilder.newBuilder().maximumSize(MAX_LANDED_BRANCH_COUNT).build();
 
@@ -44,7 +45,8 @@ final class Reconciler {
         this.host = host;
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
-        this.reporter = new StatusReporter(host, queue, config); this.fetchLimiter = RateLimiter.create(host.getReadLimits().fetchesPerSecond());
+        this.reporter = new StatusReporter(host, queue, config);
+        this.fetchLimiter = RateLimiter.create(host.getReadLimits().fetchesPerSecond());
     }
 
     /** Reconciles pull request {@code number}. {@code pullRequest} is its recently read state, or null if it does not exist. */
@@ -128,8 +130,10 @@ final class Reconciler {
                 pullRequest.headBranch(),
                 labelEvent.id(),
                 baseChangeId);
-        Optional<String> refusal =
-                unmetCondition.or(() -> { fetchLimiter.acquire(); return queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user()); });
+        Optional<String> refusal = unmetCondition.or(() -> {
+            fetchLimiter.acquire();
+            return queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user());
+        });
         if (refusal.isPresent()) {
             reporter.reportWaiting(pullRequest, refusal.get());
             return unmetCondition.isPresent() ? Outcome.WAITING : Outcome.INCOMPLETE;

@@ -12,6 +12,8 @@ import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.cluster.Polling;
 import io.mergeq.cli.node.NodeRunner;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.FaultInjector;
 import io.mergeq.faults.git.ProcessTreeSampler;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,20 +21,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A code host and a cluster that is connected to it, both set up with the commands that an operator uses. */
 final class Deployment implements Closeable {
+    private static final String LAUNCHER = System.getProperty("mergeq.launcher", Programs.resolveInCheckout("mergeq"));
+
     private final Closer resources = Closer.create();
     private final ProcessTreeSampler sampler = new ProcessTreeSampler();
     private final Path root;
     private final TestHost host;
     private final TestRepository repository;
+    private final @Nullable ServerProcess buildbot;
     private final QueueClient client;
     private final WebhookProxy webhooks;
     private final Duration timeout;
@@ -41,8 +49,14 @@ final class Deployment implements Closeable {
     /** Engineers wait during an outage of the host, whereas mergeq's requests fail. */
     private final ReentrantReadWriteLock outageLock = new ReentrantReadWriteLock(true);
 
-    /** @param clusterArguments further arguments of {@code mergeq cluster up} */
-    record Settings(long seed, int budget, Duration buildDuration, List<String> clusterArguments) {}
+    /**
+     * How the cluster runs.
+     *
+     * @param usesBuildbot whether builds run in the jobs of a real Buildbot, instead of on permanent workers
+     * @param clusterArguments further arguments of {@code mergeq cluster up}
+     */
+    record Settings(
+            long seed, int budget, Duration buildDuration, boolean usesBuildbot, List<String> clusterArguments) {}
 
     /** Starts a cluster in {@code root} for the repository of {@code host}, and takes over closing that host. */
     Deployment(Path root, TestHost host, Settings settings) throws IOException {
@@ -53,6 +67,7 @@ final class Deployment implements Closeable {
             repository = new TestRepository(root.resolve("clone"));
             repository.runGit("push", host.getPushUrl(TestHost.WRITERS.get(0)), "main", "main:release");
             host.protectMainline();
+            buildbot = settings.usesBuildbot() ? resources.register(startBuildbot(settings.budget())) : null;
             resources.register(() -> runMergeq(List.of("cluster", "down")));
             String buildCommand = "exec bash build.sh " + sampler.getProcessTag() + "$MERGEQ_BUILD_ID "
                     + settings.buildDuration().toMillis() / 1e3;
@@ -63,7 +78,10 @@ final class Deployment implements Closeable {
                             "--repository=" + host.getCloneUrl(),
                             "--build-command=" + buildCommand,
                             "--budget=" + settings.budget()),
-                    settings.clusterArguments()));
+                    settings.clusterArguments(),
+                    buildbot == null
+                            ? List.of()
+                            : List.of("--workers=0", "--launcher=" + root.resolve("buildbot/launcher.yaml"))));
             ClientConfig clientConfig = ClientConfig.load(getClusterDirectory().getClientConfigFile());
             client = new QueueClient(clientConfig, timeout);
             webhooks = resources.register(new WebhookProxy(clientConfig.urls(), settings.seed()));
@@ -129,7 +147,15 @@ final class Deployment implements Closeable {
         });
     }
 
-    void restartHost(Duration outage) throws IOException, InterruptedException {
+    /** Returns actions that each make the leader or a server unavailable for {@code outage}. */
+    List<FaultInjector.Action> listFaults(Duration outage) {
+        List<FaultInjector.Action> faults =
+                new ArrayList<>(List.of(() -> killLeader(outage), () -> restartHost(outage)));
+        Optional.ofNullable(buildbot).ifPresent(server -> faults.add(() -> server.restartProcess(outage)));
+        return faults;
+    }
+
+    private void restartHost(Duration outage) throws IOException, InterruptedException {
         outageLock.writeLock().lock();
         try {
             host.restartServer(outage);
@@ -139,7 +165,7 @@ final class Deployment implements Closeable {
     }
 
     /** Ends the leader with SIGKILL, and starts it again after {@code outage}. */
-    void killLeader(Duration outage) throws IOException, InterruptedException {
+    private void killLeader(Duration outage) throws IOException, InterruptedException {
         List<LocalNode> coordinators = LocalCluster.load(getClusterDirectory()).listNodes(NodeRole.COORDINATOR);
         waitUntil(
                 "a leader",
@@ -160,8 +186,7 @@ final class Deployment implements Closeable {
 
     /** Runs a command on this cluster's directory, and returns its output. */
     String runMergeq(Iterable<String> arguments) {
-        ProcessBuilder builder =
-                new ProcessBuilder(System.getProperty("mergeq.launcher", Programs.resolveInCheckout("mergeq")));
+        ProcessBuilder builder = new ProcessBuilder(LAUNCHER);
         arguments.forEach(builder.command()::add);
         builder.command().add("--data-dir=" + getClusterDirectory().root());
         builder.environment()
@@ -174,5 +199,20 @@ final class Deployment implements Closeable {
     @Override
     public void close() throws IOException {
         resources.close();
+    }
+
+    /** Buildbot gets more workers than {@code budget}, so that only mergeq can limit the builds. */
+    private ServerProcess startBuildbot(int budget) throws IOException {
+        int port = LoopbackPorts.findFreeRange(2);
+        return new ServerProcess(
+                root.resolve("buildbot.log"),
+                port,
+                "env",
+                "MERGEQ=" + LAUNCHER,
+                Programs.resolveInCheckout("recipes/buildbot/start"),
+                root.resolve("buildbot").toString(),
+                Integer.toString(port),
+                getClusterDirectory().root().resolve("worker/worker.yaml").toString(),
+                Integer.toString(budget + 2));
     }
 }

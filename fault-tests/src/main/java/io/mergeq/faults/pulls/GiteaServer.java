@@ -156,8 +156,9 @@ public final class GiteaServer implements TestHost {
                         List.of("ci*")));
     }
 
+    /** Gitea runs git inside this transaction, so concurrent calls starve one another of SQLite's single write lock. */
     @Override
-    public long openPullRequest(String user, String branch, String baseBranch, String title) {
+    public synchronized long openPullRequest(String user, String branch, String baseBranch, String title) {
         String head = user.equals(CONTRIBUTOR) ? user + ":" + branch : branch;
         return sendAsUser(user, "POST", "/pulls", Map.of("head", head, "base", baseBranch, "title", title))
                 .required("number")

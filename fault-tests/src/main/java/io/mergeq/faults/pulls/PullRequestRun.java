@@ -2,6 +2,7 @@ package io.mergeq.faults.pulls;
 
 import com.google.common.base.Ascii;
 import io.mergeq.cli.cluster.Polling;
+import io.mergeq.faults.FaultInjector;
 import io.mergeq.faults.TaskGroup;
 import io.mergeq.verification.cluster.CheckResult;
 import java.io.IOException;
@@ -17,18 +18,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 record PullRequestRun(Deployment deployment, long seed) {
     private static final double APPROVED_SHARE = 0.6;
 
-    /** Injects one fault, and returns when the affected process runs again. */
-    interface Fault {
-        void injectFault() throws IOException, InterruptedException;
-    }
-
     /**
      * Runs {@code scenarioCount} scenarios, which begin with one of each kind.
      *
      * @param faults are injected in turn, {@code faultInterval} apart, until the last scenario has started; each at least once
      */
     List<CheckResult> runScenarios(
-            int scenarioCount, double ratePerHour, List<Fault> faults, Duration faultInterval, int budget)
+            int scenarioCount,
+            double ratePerHour,
+            List<FaultInjector.Action> faults,
+            Duration faultInterval,
+            int budget)
             throws IOException, InterruptedException {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         AtomicBoolean starting = new AtomicBoolean(true);
@@ -39,7 +39,7 @@ record PullRequestRun(Deployment deployment, long seed) {
             tasks.startTask(() -> {
                 for (int index = 0; index < faults.size() || (starting.get() && !faults.isEmpty()); index++) {
                     Thread.sleep(faultInterval.toMillis());
-                    faults.get(index % faults.size()).injectFault();
+                    faults.get(index % faults.size()).run();
                 }
             });
             tasks.startTask(() -> {

@@ -7,6 +7,7 @@ import io.mergeq.cli.Main;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.FaultInjector;
 import io.mergeq.faults.pulls.github.GitHubServer;
 import io.mergeq.verification.cluster.CheckResult;
 import java.io.IOException;
@@ -31,6 +32,9 @@ public final class PullRequestsCommand implements Callable<Integer> {
 
     @Option(names = "--github", description = "Use the GitHub test server instead of Gitea.")
     private boolean usesGitHub;
+
+    @Option(names = "--no-buildbot", description = "Build on permanent workers instead of Buildbot.")
+    private boolean omitsBuildbot;
 
     @Option(names = "--scenarios", description = "The number of scenarios, each with one or two pull requests.")
     private int scenarioCount = 300;
@@ -98,13 +102,14 @@ public final class PullRequestsCommand implements Callable<Integer> {
                 ? new GitHubServer(root.resolve("github"), port)
                 : new GiteaServer(root.resolve("gitea"), port);
         try (Deployment deployment = new Deployment(
-                root, host, new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), List.of()))) {
+                root,
+                host,
+                new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of()))) {
             deployment.connectHost(connectOptions.toArray(String[]::new));
-            List<PullRequestRun.Fault> faults = new ArrayList<>();
+            List<FaultInjector.Action> faults = List.of();
             if (faultIntervalS > 0) {
                 deployment.getWebhooks().setMode(WebhookProxy.Mode.FAULTY);
-                faults.add(() -> deployment.killLeader(OUTAGE));
-                faults.add(() -> deployment.restartHost(OUTAGE));
+                faults = deployment.listFaults(OUTAGE);
             }
             List<CheckResult> checks = new PullRequestRun(deployment, seed)
                     .runScenarios(scenarioCount, ratePerHour, faults, Duration.ofSeconds(faultIntervalS), budget);

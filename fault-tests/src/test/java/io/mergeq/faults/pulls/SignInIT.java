@@ -52,7 +52,8 @@ class SignInIT {
         try (Deployment deployment = new Deployment(
                 root,
                 gitea,
-                new Deployment.Settings(1, 1, Duration.ofSeconds(1), List.of("--coordinators=1", "--workers=1")))) {
+                new Deployment.Settings(
+                        1, 1, Duration.ofSeconds(1), false, List.of("--coordinators=1", "--workers=1")))) {
             queueUrl = ClientConfig.load(deployment.getClusterDirectory().getClientConfigFile())
                     .urls()
                     .get(0);

@@ -1,0 +1,45 @@
+package io.mergeq.faults.pulls;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.mergeq.faults.pulls.github.GitHubServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+class GitHubIT extends AbstractCodeHostIT {
+    private GitHubServer server;
+
+    @Override
+    TestHost startHost(Path directory, int port) throws IOException {
+        assumeTrue(
+                System.getenv(GitHubServer.PACKAGES_VARIABLE) != null || "true".equals(System.getenv("CI")),
+                GitHubServer.PACKAGES_VARIABLE + " is not set");
+        server = new GitHubServer(directory, port);
+        return server;
+    }
+
+    @Override
+    boolean usesBuildbot() {
+        return false;
+    }
+
+    @Test
+    @Order(4)
+    void labelOfATriagerAndFailedCheckOnASecondPageAreNoticed() {
+        deployment.getWebhooks().setMode(WebhookProxy.Mode.DISCONNECTED);
+        TestPullRequest triaged = createScenario("triaged")
+                .openPullRequest("txt")
+                .submitReview(true)
+                .setCheck(true);
+        server.setLabel(triaged.getNumber(), TestHost.CONTRIBUTOR, true);
+        TestPullRequest checked =
+                createScenario("checked").openPullRequest("txt").submitReview(true);
+        IntStream.range(0, 100).forEach(index -> server.setCheck(checked.getCommit(), "optional-" + index, true));
+
+        checked.setCheck(false).setLabel(true).expectStatus("ci/lint has failed");
+        triaged.expectStatus("no write permission");
+    }
+}
