@@ -21,7 +21,7 @@ record DispatchInvariant(Observations observed) implements Invariant {
         List<Execution> others = observed.runningExecutions.stream()
                 .filter(other -> other.request.kind() == execution.request.kind()
                         // Checks of the mainline have no path.
-                        && !other.getTree().isEmpty()
+                        && other.request.kind() != BuildKind.MAINLINE_CHECK
                         && other.getTree().equals(execution.getTree())
                         && !observed.cancelTimesMs.containsKey(other.request.id()))
                 .toList();
