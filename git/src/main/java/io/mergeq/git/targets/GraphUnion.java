@@ -14,6 +14,8 @@ record GraphUnion(List<TargetGraph> graphs) {
     Set<String> findOwners(Collection<String> paths) {
         Set<String> owners = new TreeSet<>();
         graphs.forEach(graph -> paths.forEach(path -> owners.addAll(graph.findOwners(path))));
+        // A target may list paths inside a submodule, of which a diff names only the root.
+        graphs.forEach(graph -> paths.forEach(path -> owners.addAll(graph.findOwnersInside(path))));
         return owners;
     }
 

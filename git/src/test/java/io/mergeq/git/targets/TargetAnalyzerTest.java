@@ -136,6 +136,17 @@ class TargetAnalyzerTest {
     }
 
     @Test
+    void submoduleAffectsTargetThatListsPathInsideIt() throws IOException {
+        mainline = remote.pushToMainline(
+                Map.of(TargetAnalyzer.TARGETS_FILE, GRAPH + "- {name: headers, paths: [app/module/include]}"));
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+
+        assertThat(analyzeEntries(analyzer, "160000 " + mainline + "\tapp/module\0")
+                        .targets())
+                .containsExactly("app", "headers");
+    }
+
+    @Test
     void oversizedFileAffectsAllTargets() throws IOException {
         TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
         String entry = formatEntry("100644", GRAPH + "\n".repeat(4 << 20), TargetAnalyzer.TARGETS_FILE);
