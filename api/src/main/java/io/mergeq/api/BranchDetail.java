@@ -9,4 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param allTargetsReason why the change conflicts with every other, if it does
  */
 public record BranchDetail(
-        String ref, String commit, @Nullable String allTargetsReason) {}
+        String ref,
+        String commit,
+        @Nullable String allTargetsReason,
+        @Nullable String pullRequestUrl) {}

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holdReason absent unless the change is held
  * @param sequence the index in acceptance order
+ * @param submitter the user who submitted the change
  * @param branch absent for a simulated change
- * @param dependencies the unresolved dependencies in queue order
+ * @param dependencies the unresolved dependencies in queue order; an explanation lists only the nearest
  * @param builds the retained builds in funding order; for a final change, as they were when it became final
  * @param verdict absent while the change is pending
  */
@@ -21,6 +22,7 @@ public record ChangeDetail(
         long sequence,
         boolean urgent,
         String author,
+        String submitter,
         String title,
         List<String> targets,
         int linesChanged,
@@ -28,26 +30,7 @@ public record ChangeDetail(
         @Nullable BranchDetail branch,
         long acceptedAtMs,
         @Nullable Long resolvedAtMs,
+        int dependencyCount,
         List<String> dependencies,
         List<BuildDetail> builds,
-        @Nullable VerdictDetail verdict) {
-    public ChangeDetail withBranch(BranchDetail branch) {
-        return new ChangeDetail(
-                id,
-                state,
-                holdReason,
-                sequence,
-                urgent,
-                author,
-                title,
-                targets,
-                linesChanged,
-                parent,
-                branch,
-                acceptedAtMs,
-                resolvedAtMs,
-                dependencies,
-                builds,
-                verdict);
-    }
-}
+        @Nullable VerdictDetail verdict) {}

@@ -6,14 +6,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Why a change is in its state, and what is expected of it.
  *
+ * @param change its lists of dependencies and assumptions have at most {@link #MAX_LIST_LENGTH} elements
  * @param timeMs the time of this explanation
  * @param waitReason absent once the change is final
  * @param summary the wait reason or the verdict, as text
- * @param warning present while the change is more likely to fail than to land
- * @param landProbability absent for a final or held change
+ * @param warning present while failed builds or its parent make the change more likely to fail than to land
+ * @param landProbability absent for a final or held change, and while the planner is busy
  * @param estimate absent for a final change, while the wait has no predictable end, and until a build duration is known
  * @param blockingChain the dependency that is expected to resolve last, then the last one of that dependency, and so on
  * @param graph the blocking chain, the nearest other dependencies and the change itself, in queue order
+ * @param stackedChanges the nearest {@link #MAX_LIST_LENGTH} pending changes that fail unless this one lands
  */
 public record ChangeExplanation(
         ChangeDetail change,
@@ -24,7 +26,10 @@ public record ChangeExplanation(
         @Nullable Double landProbability,
         @Nullable Estimate estimate,
         List<Blocker> blockingChain,
-        List<Node> graph) {
+        List<Node> graph,
+        List<String> stackedChanges) {
+    public static final int MAX_LIST_LENGTH = 100;
+
     /** What a pending change waits for. */
     public enum WaitReason {
         HELD,
@@ -34,7 +39,8 @@ public record ChangeExplanation(
         DEPENDENCIES,
         BUILDING,
         NO_CAPACITY,
-        BUDGET
+        BUDGET,
+        PLANNING
     }
 
     /**

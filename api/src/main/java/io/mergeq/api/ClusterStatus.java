@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param drainedWorkers the drained names, with or without a session
  */
-public record ClusterStatus(NodeStatus node, List<WorkerStatus> workers, List<String> drainedWorkers) {
+public record ClusterStatus(
+        NodeStatus node, List<WorkerStatus> workers, List<String> drainedWorkers, List<LostWorker> lostWorkers) {
+    /** A worker without a session, whose last one expired within the past day. */
+    public record LostWorker(String name, int slotCount, long lostAtMs) {}
+
     /**
      * One worker session.
      *

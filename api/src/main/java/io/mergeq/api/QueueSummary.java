@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param effectiveBudget exceeds {@code budget} until the builds funded under a higher one have stopped
  * @param controlVersion the number of control requests applied
  * @param workerSlotCount the slots of all open worker sessions
+ * @param usableSlotCount the slots of the workers that are not drained, suspected or quarantined
  * @param landingPause absent unless landing is paused
  * @param mainline absent without a repository, unless the mainline is broken
  * @param outage absent unless every build fails
@@ -30,6 +31,7 @@ public record QueueSummary(
         int workerCount,
         int quarantinedWorkerCount,
         long workerSlotCount,
+        long usableSlotCount,
         @Nullable LandingPause landingPause,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,

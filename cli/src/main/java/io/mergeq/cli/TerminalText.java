@@ -46,9 +46,14 @@ public final class TerminalText {
 
     /** Joins the first {@code maxCount} of {@code values}, and gives the number of the others. */
     public static String formatList(List<String> values, int maxCount) {
-        if (values.size() <= maxCount) {
+        return formatList(values, values.size(), maxCount);
+    }
+
+    /** Formats up to {@code maxCount} of {@code values}, which are part of a list of {@code totalCount}. */
+    public static String formatList(List<String> values, int totalCount, int maxCount) {
+        if (totalCount <= maxCount) {
             return values.isEmpty() ? "-" : String.join(", ", values);
         }
-        return String.join(", ", values.subList(0, maxCount)) + " and " + (values.size() - maxCount) + " more";
+        return String.join(", ", values.subList(0, maxCount)) + " and " + (totalCount - maxCount) + " more";
     }
 }

@@ -48,6 +48,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Closer resources = Closer.create();
     private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-state");
     private final ThreadEventLoop plannerLoop = new ThreadEventLoop("mergeq-planner");
+    private final ThreadEventLoop readLoop = new ThreadEventLoop("mergeq-read");
 
     private CoordinatorNode() {}
 
@@ -95,11 +96,14 @@ public final class CoordinatorNode implements AutoCloseable {
         QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
         addCloseAction(store::close);
         addCloseAction(plannerLoop::close);
+        addCloseAction(readLoop::close);
         addCloseAction(loop::close);
         loop.handleCompletion(plannerLoop.getTermination(), unused -> {}, loop::stopWithError);
+        loop.handleCompletion(readLoop.getTermination(), unused -> {}, loop::stopWithError);
         NodeTransport transport = new NodeTransport(NodeOptions.createTransportOptions(config));
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
+        replica.startReadReplica(readLoop);
         ModeCheck modeCheck = new ModeCheck(config.repository().isPresent(), store);
         ManagedLog<Proposal> log = RaftLogFactory.startLog(
                 NodeOptions.createLogOptions(config),

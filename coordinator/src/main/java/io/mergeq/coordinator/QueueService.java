@@ -43,7 +43,17 @@ public interface QueueService {
     <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader);
 
     /** Like {@link #readState}, for a reader that needs payloads. */
-    <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader);
+    <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader);
+
+    default <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
+        return readQueue((queue, submissions) -> reader.apply(submissions));
+    }
+
+    /**
+     * Runs {@code reader} on the read copy of the queue and its thread, so that it delays no command. It needs no quorum and
+     * has no timeout. A call that follows a {@link #readState} is linearizable.
+     */
+    <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader);
 
     /** Captures the whole state, once every command committed before this call is applied here. */
     CompletableFuture<PreparedSnapshot> prepareSnapshot();

@@ -12,8 +12,8 @@ import java.util.List;
 
 /** Estimates heap usage from the parts whose size a client controls. No transition depends on an estimate. */
 public final class HeapSizes {
-    /** What a coordinator's two copies of the graph and its planner need for one distinct target. */
-    public static final int INDEXED_TARGET_BYTES = 512;
+    /** What a coordinator's three copies of the graph and its planner need for one distinct target. */
+    public static final int INDEXED_TARGET_BYTES = 640;
 
     private static final int RECORD_BYTES = 256;
     private static final int STRING_BYTES = 64;

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,11 @@ public final class SlotLedger {
         return sessions.values().stream().map(slots -> slots.session).toList();
     }
 
+    /** Returns the sessions that get new builds when they have a free slot. */
+    public Stream<WorkerSession> streamActiveSessions() {
+        return sessions.values().stream().map(slots -> slots.session).filter(this::acceptsBuilds);
+    }
+
     public @Nullable WorkerSession findSession(SessionId id) {
         SessionSlots slots = sessions.get(id);
         return slots == null ? null : slots.session;
@@ -119,8 +125,7 @@ public final class SlotLedger {
 
     /** Returns whether a session that {@linkplain #acceptsBuilds accepts builds} has one of {@code workerNames}. */
     boolean hasActiveWorker(Predicate<String> workerNames) {
-        return sessions.values().stream()
-                .anyMatch(slots -> acceptsBuilds(slots.session) && workerNames.test(slots.session.workerName()));
+        return streamActiveSessions().map(WorkerSession::workerName).anyMatch(workerNames);
     }
 
     void setFundingPaused(boolean paused) {

@@ -1,5 +1,6 @@
 package io.mergeq.benchmarks.estimate;
 
+import com.google.common.collect.Iterables;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueView;
@@ -77,12 +78,17 @@ final class EstimateRun {
 
     private void recordEstimate(Request request, QueueView view) {
         PendingChange change = view.findPendingChange(request.change());
-        LandEstimate estimate = change == null
-                ? null
-                : LandEstimator.estimateLandTime(
-                        DependencySnapshot.captureChange(view, Objects.requireNonNull(planner), change),
-                        model,
-                        view.getTimeMs());
+        if (change == null) {
+            return;
+        }
+        DependencySnapshot snapshot = DependencySnapshot.captureChanges(view, List.of(change));
+        double[] probabilities = snapshot.nodes().stream()
+                .map(node -> Objects.requireNonNull(
+                        view.findPendingChange(node.spec().id())))
+                .mapToDouble(Objects.requireNonNull(planner)::getLandProbability)
+                .toArray();
+        LandEstimate estimate = Iterables.getLast(
+                LandEstimator.estimateLandTimes(snapshot, probabilities, model, view.getTimeMs()), null);
         if (estimate != null) {
             estimates
                     .computeIfAbsent(request.change(), unused -> new HashMap<>())

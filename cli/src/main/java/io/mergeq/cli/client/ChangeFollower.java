@@ -81,7 +81,7 @@ final class ChangeFollower {
     }
 
     private static String describeProgress(ChangeDetail change) {
-        return "pending: " + change.dependencies().size() + " unresolved dependencies; builds: "
+        return "pending: " + change.dependencyCount() + " unresolved dependencies; builds: "
                 + countBuilds(change, build -> build.state() == BuildState.RUNNING) + " running, "
                 + countBuilds(change, build -> build.result() == BuildResult.PASSED) + " passed, "
                 + countBuilds(change, build -> build.result() == BuildResult.FAILED) + " failed";

@@ -17,6 +17,7 @@ import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Prints changes and their builds. */
@@ -50,6 +51,7 @@ final class ChangePrinter {
             fields.addRow("Title", change.title());
         }
         fields.addRow("Author", change.author())
+                .addRow("Submitter", change.submitter())
                 .addRow("Accepted", Instant.ofEpochSecond(change.acceptedAtMs() / 1000))
                 .addRow("Targets", formatList(change.targets(), MAX_FIELD_VALUES));
         BranchDetail branch = change.branch();
@@ -58,12 +60,16 @@ final class ChangePrinter {
                 fields.addRow("", "all targets, because " + branch.allTargetsReason());
             }
             fields.addRow("Branch", branch.ref() + " at " + branch.commit());
+            if (branch.pullRequestUrl() != null) {
+                fields.addRow("Pull request", branch.pullRequestUrl());
+            }
         }
         if (change.parent() != null) {
             fields.addRow("Parent", change.parent());
         }
         if (!change.state().isFinal()) {
-            fields.addRow("Dependencies", formatList(change.dependencies(), MAX_FIELD_VALUES));
+            fields.addRow(
+                    "Dependencies", formatList(change.dependencies(), change.dependencyCount(), MAX_FIELD_VALUES));
         }
         return fields;
     }
@@ -112,9 +118,9 @@ final class ChangePrinter {
                     formatInterval(
                             build.fundedAtMs(),
                             build.finishedAtMs() == null ? change.resolvedAtMs() : build.finishedAtMs()),
-                    build.worker(),
-                    formatList(build.assumesLanded(), MAX_CELL_VALUES),
-                    formatList(build.assumesNotLanded(), MAX_CELL_VALUES));
+                    Objects.requireNonNullElse(build.jobUrl(), build.worker()),
+                    formatList(build.assumesLanded(), build.assumesLandedCount(), MAX_CELL_VALUES),
+                    formatList(build.assumesNotLanded(), build.assumesNotLandedCount(), MAX_CELL_VALUES));
         }
         return table;
     }

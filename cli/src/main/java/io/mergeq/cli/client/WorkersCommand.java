@@ -51,6 +51,12 @@ public final class WorkersCommand implements Callable<Integer> {
                     table.addRow(worker.name(), formatState(worker), worker.buildCount(), worker.slotCount());
                     disconnectedNames.remove(worker.name());
                 });
+        cluster.lostWorkers()
+                .forEach(worker -> table.addRow(
+                        worker.name(),
+                        disconnectedNames.remove(worker.name()) ? "lost, drained" : "lost",
+                        null,
+                        worker.slotCount()));
         disconnectedNames.forEach(name -> table.addRow(name, "drained, disconnected", null, null));
         return table;
     }

@@ -61,7 +61,7 @@ class SubmitWaitTest {
 
     /** Returns the explanation, with {@code fields}, of a change that was accepted one minute ago. */
     private static String formatPending(String fields) {
-        return "{'time_ms':60000,'change':{'id':'a','state':'pending','dependencies':['b'],"
+        return "{'time_ms':60000,'change':{'id':'a','state':'pending','dependency_count':1,'dependencies':['b'],"
                 + "'builds':[{'state':'running'},{'state':'finished','result':'failed'}]}," + fields + "}";
     }
 

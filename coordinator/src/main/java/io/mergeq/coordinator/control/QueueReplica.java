@@ -4,6 +4,7 @@ import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.lease.SuspicionTimers;
 import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.coordinator.storage.StoreFollower;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import io.mergeq.loop.EventLoop;
@@ -13,7 +14,9 @@ import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CommittedEntry;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +40,15 @@ public final class QueueReplica {
     private final QueueStore store;
     private final QueueClock clock;
     private final PlannerReplica planner;
+    /** The planner's is first, so that the planner is never behind what a reader has seen. */
+    private final List<StoreFollower> followers = new ArrayList<>();
+
     private final SuspicionTimers suspicionTimers;
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
     private final StateDigests digests = new StateDigests();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
+    private @Nullable ReadReplica readReplica;
 
     /** Creates the replica of an empty {@code store}. {@code plannerLoop} may be the same as {@code loop}. */
     public QueueReplica(
@@ -50,6 +57,13 @@ public final class QueueReplica {
         this.clock = new QueueClock(loop, wallClock);
         this.suspicionTimers = new SuspicionTimers(loop);
         this.planner = new PlannerReplica(plannerLoop, store, policy);
+        followers.add(planner.getFollower());
+    }
+
+    /** Keeps a copy of the queue for {@link io.mergeq.coordinator.QueueService#readCopy}. Call it before the log starts. */
+    public void startReadReplica(EventLoop readLoop) {
+        readReplica = ReadReplica.create(readLoop, store);
+        followers.add(readReplica.follower());
     }
 
     public void applyEntries(List<CommittedEntry<Proposal>> entries) {
@@ -63,7 +77,8 @@ public final class QueueReplica {
                 listener.observeDigest(
                         committed.index(), digests.findDigest(committed.index()).orElseThrow());
             }
-            planner.applyEntry(entry, committed.data().size());
+            followers.forEach(
+                    follower -> follower.applyEntry(entry, committed.data().size()));
             Proposal proposal = committed.context();
             if (proposal != null) {
                 proposal.results()
@@ -79,7 +94,7 @@ public final class QueueReplica {
         store.loadSnapshot(directory);
         clock.observeTime(store.getView().getTimeMs());
         suspicionTimers.restartTimers();
-        planner.copyStore();
+        followers.forEach(StoreFollower::copyStore);
         listener.observeHistoryGrowth();
     }
 
@@ -126,6 +141,10 @@ public final class QueueReplica {
 
     SuspicionTimers getSuspicionTimers() {
         return suspicionTimers;
+    }
+
+    ReadReplica getReadReplica() {
+        return Objects.requireNonNull(readReplica);
     }
 
     PlannerReplica getPlanner() {

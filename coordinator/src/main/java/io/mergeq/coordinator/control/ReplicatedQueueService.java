@@ -70,8 +70,13 @@ final class ReplicatedQueueService implements QueueService {
     }
 
     @Override
-    public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
-        return readState(queue -> reader.apply(replica.getStore().getSubmissionView()));
+    public <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader) {
+        return readState(queue -> reader.apply(queue, replica.getStore().getSubmissionView()));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
+        return replica.getReadReplica().readCopy(reader);
     }
 
     @Override

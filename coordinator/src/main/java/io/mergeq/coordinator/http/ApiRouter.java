@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import java.util.function.Function;
+
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -8,10 +10,6 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.Authenticator;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 
 /** Registers JSON routes behind authentication and the limits on concurrent requests. */
 final class ApiRouter {
@@ -21,69 +19,83 @@ final class ApiRouter {
     private final RoutesConfig routes;
     private final Authenticator authenticator;
     private final RequestBodyReader bodyReader;
-    private final Executor longPollExecutor;
-    private final Semaphore requestPermits = new Semaphore(ApiLimits.MAX_REQUESTS_IN_FLIGHT);
-    private final Semaphore anonymousPermits = new Semaphore(MAX_ANONYMOUS_REQUESTS);
-    private final Semaphore longPollPermits = new Semaphore(ApiLimits.MAX_LONG_POLLS);
+    private final ReadExecutor reads;
+    private final RequestLimit writes = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "writes");
+    private final RequestLimit blockingReads = new RequestLimit(ApiLimits.MAX_REQUESTS_IN_FLIGHT, "requests");
+    private final RequestLimit anonymousRequests = new RequestLimit(MAX_ANONYMOUS_REQUESTS, "anonymous requests");
 
-    /** Serves one route. It may block. */
+    /** Serves one route. */
     interface Handler {
-        /** Returns the response body, or a {@link LongPoll}. */
+        /** Returns the response body. */
         Object handleCall(ApiCall call);
     }
 
-    ApiRouter(
-            RoutesConfig routes, Authenticator authenticator, RequestBodyReader bodyReader, Executor longPollExecutor) {
+    ApiRouter(RoutesConfig routes, Authenticator authenticator, RequestBodyReader bodyReader, ReadExecutor reads) {
         this.routes = routes;
         this.authenticator = authenticator;
         this.bodyReader = bodyReader;
-        this.longPollExecutor = longPollExecutor;
+        this.reads = reads;
     }
 
+    /**
+     * Adds a linearizable read of the queue. {@code handler} may wait for nothing but the read copy and the history, and may
+     * also return a {@link LongPoll} or a future.
+     */
+    <T> void addRead(String path, Function<ApiCall, T> handler) {
+        routes.get(path, context -> {
+            ApiCall call = authenticateCall(context);
+            context.future(() -> reads.serveRead(context, () -> handler.apply(call)));
+        });
+    }
+
+    /** Adds a route whose {@code handler} may block, and may also return a {@link StreamingResponse}. */
     void addGet(String path, Handler handler) {
-        routes.get(path, context -> serveRequest(context, handler));
+        routes.get(path, context -> serveRequest(context, handler, blockingReads));
     }
 
     /** Adds a route with large responses, of which at most {@code maxCount} are in the heap, however slow the clients. */
     void addLargeGet(String path, int maxCount, Handler handler) {
-        Semaphore permits = new Semaphore(maxCount);
+        RequestLimit limit = new RequestLimit(maxCount, "requests for " + path);
         routes.get(path, context -> {
-            acquirePermit(permits, maxCount + " requests for " + path);
+            limit.acquirePermit();
             try {
-                serveRequest(context, handler);
+                serveRequest(context, handler, blockingReads);
                 Objects.requireNonNull(context.resultInputStream()).transferTo(context.outputStream());
             } finally {
-                permits.release();
+                limit.releasePermit();
             }
         });
     }
 
     void addPost(String path, Handler handler) {
-        routes.post(path, context -> serveRequest(context, handler));
+        routes.post(path, context -> serveRequest(context, handler, writes));
     }
 
     /** Adds a route that needs no token. It shares no limit with the others, and takes only small bodies. */
     void addAnonymous(HandlerType method, String path, Handler handler) {
         routes.addHttpHandler(method, path, context -> {
-            acquirePermit(anonymousPermits, MAX_ANONYMOUS_REQUESTS + " anonymous requests");
+            anonymousRequests.acquirePermit();
             try {
                 RequestBodyReader smallBodyReader = new RequestBodyReader(MAX_ANONYMOUS_BODY_BYTES, 0);
                 Responses.writeJson(context, handler.handleCall(new ApiCall(context, authenticator, smallBodyReader)));
             } finally {
-                anonymousPermits.release();
+                anonymousRequests.releasePermit();
             }
         });
     }
 
-    private void serveRequest(Context context, Handler handler) {
+    private ApiCall authenticateCall(Context context) {
         ApiCall call = new ApiCall(context, authenticator, bodyReader);
         call.authenticateUser();
-        acquirePermit(requestPermits, ApiLimits.MAX_REQUESTS_IN_FLIGHT + " requests");
+        return call;
+    }
+
+    private void serveRequest(Context context, Handler handler, RequestLimit limit) {
+        ApiCall call = authenticateCall(context);
+        limit.acquirePermit();
         try {
             Object result = handler.handleCall(call);
-            if (result instanceof LongPoll poll) {
-                context.future(() -> startLongPoll(context, poll));
-            } else if (result instanceof StreamingResponse stream) {
+            if (result instanceof StreamingResponse stream) {
                 context.future(() -> stream.startStream(context.res()));
             } else {
                 Responses.writeJson(context, result);
@@ -95,21 +107,7 @@ final class ApiRouter {
             Responses.writeFailureAndDiscardBody(e, context);
         } finally {
             bodyReader.releaseBody(context);
-            requestPermits.release();
-        }
-    }
-
-    private CompletableFuture<Void> startLongPoll(Context context, LongPoll poll) {
-        acquirePermit(longPollPermits, ApiLimits.MAX_LONG_POLLS + " long polls");
-        return CompletableFuture.completedFuture(poll.trigger())
-                .thenCompose(Supplier::get)
-                .whenCompleteAsync((unused, failure) -> longPollPermits.release(), longPollExecutor)
-                .thenRun(() -> Responses.writeJson(context, poll.response().get()));
-    }
-
-    private static void acquirePermit(Semaphore permits, String limit) {
-        if (!permits.tryAcquire()) {
-            throw new ApiException(ErrorCode.OVERLOADED, "the coordinator is at its limit of " + limit + " in flight");
+            limit.releasePermit();
         }
     }
 }

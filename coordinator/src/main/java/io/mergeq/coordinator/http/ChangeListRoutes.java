@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.collect.Comparators;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
@@ -8,13 +9,17 @@ import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
-import io.mergeq.coordinator.storage.Page;
+import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.queue.FinalState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +28,7 @@ record ChangeListRoutes(QueueService service) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/changes", this::listChanges);
+        router.addRead("/v1/changes", this::listChanges);
     }
 
     /** {@code finalCount} is the history's length when {@code pending} was read, so that a page shows one instant. */
@@ -37,9 +42,9 @@ record ChangeListRoutes(QueueService service) {
         ChangeCursor cursor = ChangeCursor.parse(call.findParameter("cursor"));
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
 
-        // This read also makes the history query linearizable.
-        QueueRead read = service.readState(queue -> new QueueRead(
-                        listPendingChanges(queue, filter, cursor, limit + 1),
+        List<String> authors = filter.author() == null ? null : findAuthors(filter.author());
+        QueueRead read = service.readCopy((queue, submissions) -> new QueueRead(
+                        listPendingChanges(queue, filter, authors, cursor, limit + 1),
                         Stream.of(FinalState.values())
                                 .mapToLong(queue::getFinalCount)
                                 .sum()))
@@ -56,7 +61,11 @@ record ChangeListRoutes(QueueService service) {
             return new ChangePage(pending, ChangeCursor.HISTORY_START.toString());
         }
         return appendFinalChanges(
-                pending, filter, cursor.inHistory() ? cursor.position() : Long.valueOf(read.finalCount()), limit);
+                pending,
+                filter,
+                authors,
+                cursor.inHistory() ? cursor.position() : Long.valueOf(read.finalCount()),
+                limit);
     }
 
     private static ChangeFilter parseFilter(ApiCall call) {
@@ -69,42 +78,73 @@ record ChangeListRoutes(QueueService service) {
         return new ChangeFilter(target == null ? state : ChangeState.PENDING, call.findParameter("author"), target);
     }
 
+    /** Returns the author that is exactly {@code text} if there is one, and otherwise those that it abbreviates. */
+    private List<String> findAuthors(String text) {
+        HistoryReader history = service.getHistory();
+        if (!history.listChanges(new io.mergeq.coordinator.storage.ChangeFilter(null, text), null, 1)
+                .items()
+                .isEmpty()) {
+            return List.of(text);
+        }
+        Set<String> authors = service.readCopy((queue, submissions) -> queue.getPendingAndHeldChanges().stream()
+                        .map(change -> change.getSpec().author())
+                        .collect(Collectors.toSet()))
+                .join();
+        return authors.contains(text)
+                ? List.of(text)
+                : Stream.concat(authors.stream(), history.listAuthors().stream())
+                        .filter(new AuthorFilter(text))
+                        .distinct()
+                        .toList();
+    }
+
     private static List<RankedChange> listPendingChanges(
-            QueueView queue, ChangeFilter filter, ChangeCursor cursor, int limit) {
+            QueueView queue, ChangeFilter filter, @Nullable List<String> authors, ChangeCursor cursor, int limit) {
         if (cursor.inHistory() || (filter.state() != null && filter.state().isFinal())) {
             return List.of();
         }
         long firstRank = Objects.requireNonNullElse(cursor.position(), Long.MIN_VALUE);
-        return selectChanges(queue, filter)
+        return selectChanges(queue, filter, authors)
                 .filter(change -> change.getRank() >= firstRank)
                 .limit(limit)
                 .map(change -> new RankedChange(change.getRank(), ChangeMapper.toSummary(change)))
                 .toList();
     }
 
-    private static Stream<PendingChange> selectChanges(QueueView queue, ChangeFilter filter) {
+    private static Stream<PendingChange> selectChanges(
+            QueueView queue, ChangeFilter filter, @Nullable List<String> authors) {
         String target = filter.target();
-        if (filter.author() != null) {
-            return queue.listChangesByAuthor(filter.author()).stream()
+        if (authors != null) {
+            return authors.stream()
+                    .flatMap(author -> queue.listChangesByAuthor(author).stream())
+                    .sorted(PendingChange.QUEUE_ORDER)
                     .filter(change -> target == null || change.getSpec().affectsTarget(target));
         }
         return (target == null ? queue.getPendingAndHeldChanges() : queue.listChangesByTarget(target)).stream();
     }
 
     private ChangePage appendFinalChanges(
-            List<ChangeSummary> pending, ChangeFilter filter, @Nullable Long historyCursor, int limit) {
+            List<ChangeSummary> pending,
+            ChangeFilter filter,
+            @Nullable List<String> authors,
+            @Nullable Long historyCursor,
+            int limit) {
         FinalState state = filter.state() == null
                 ? null
                 : FinalState.valueOf(filter.state().name());
-        Page<FinalChangeSummary> page = service.getHistory()
-                .listChanges(
-                        new io.mergeq.coordinator.storage.ChangeFilter(state, filter.author()),
-                        historyCursor,
-                        limit - pending.size());
-        List<ChangeSummary> resolved =
-                page.items().stream().map(ChangeMapper::toSummary).toList();
+        int finalLimit = limit - pending.size();
+        List<FinalChangeSummary> resolved = (authors == null
+                        ? Stream.of(new io.mergeq.coordinator.storage.ChangeFilter(state, null))
+                        : authors.stream().map(author -> new io.mergeq.coordinator.storage.ChangeFilter(state, author)))
+                .flatMap(each -> service.getHistory().listChanges(each, historyCursor, finalLimit + 1).items().stream())
+                .collect(Comparators.greatest(finalLimit + 1, Comparator.comparingLong(FinalChangeSummary::index)));
         return new ChangePage(
-                Stream.concat(pending.stream(), resolved.stream()).toList(),
-                page.nextCursor() == null ? null : new ChangeCursor(true, page.nextCursor()).toString());
+                Stream.concat(
+                                pending.stream(),
+                                resolved.stream().limit(finalLimit).map(ChangeMapper::toSummary))
+                        .toList(),
+                resolved.size() > finalLimit
+                        ? new ChangeCursor(true, resolved.get(finalLimit - 1).index()).toString()
+                        : null);
     }
 }

@@ -3,40 +3,44 @@ package io.mergeq.coordinator.http;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
+import io.mergeq.coordinator.reporting.ChangeMapper;
+import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.core.Command;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Reads, explains and cancels one change. */
-record ChangeRoutes(QueueService service, VerdictWatcher watcher, ChangeReader reader, ChangeExplainer explainer) {
+record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watcher, ChangeExplainer explainer) {
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/changes/{id}", this::getChange);
-        router.addGet("/v1/changes/{id}/explanation", this::explainChange);
+        ChangeReader reader = ChangeReader.ofReadCopy(service, ChangeMapper.COMPLETE);
+        var explanations = reads.batchReads("explain", explainer::explainChanges);
+        router.addRead("/v1/changes/{id}", call -> readAfterWait(call, reader::readChange));
+        router.addRead(
+                "/v1/changes/{id}/explanation",
+                call -> readAfterWait(
+                        call,
+                        id -> explanations
+                                .apply(id)
+                                .thenApply(found -> found.orElseThrow(() -> ChangeReader.createNotFoundError(id)))));
         router.addPost("/v1/changes/{id}/cancel", this::cancelChange);
     }
 
-    private Object getChange(ApiCall call) {
+    private <T> Object readAfterWait(ApiCall call, Function<ChangeId, T> reader) {
         call.checkParameters("wait_ms");
         ChangeId id = call.getChangeId();
         Duration wait = call.getWait();
-        ChangeDetail change = reader.readChange(id);
-        return change.state().isFinal() || wait.isZero()
-                ? change
-                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> reader.readChange(id));
+        return wait.isZero() ? reader.apply(id) : new LongPoll(() -> awaitVerdict(id, wait), () -> reader.apply(id));
     }
 
-    private Object explainChange(ApiCall call) {
-        call.checkParameters("wait_ms");
-        ChangeId id = call.getChangeId();
-        Duration wait = call.getWait();
-        return wait.isZero() || reader.readChange(id).state().isFinal()
-                ? explainer.explainChange(id)
-                : new LongPoll(() -> watcher.awaitVerdict(id, wait), () -> explainer.explainChange(id));
+    private CompletableFuture<Void> awaitVerdict(ChangeId id, Duration timeout) {
+        return service.readCopy((queue, submissions) -> queue.findUndecidedChange(id) != null).thenCompose(isUndecided -> isUndecided ? watcher.awaitVerdict(id, timeout) : CompletableFuture.completedFuture(null));
     }
 
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
         Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), call.isAdministrator()));
-        return reader.readChange(id);
+        return ChangeReader.ofStateThread(service).readChange(id);
     }
 }

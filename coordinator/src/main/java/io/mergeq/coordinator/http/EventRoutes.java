@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Serves the event log from a cursor, which identifies the last event that the client has seen. */
-record EventRoutes(QueueService service) {
+record EventRoutes(QueueService service, EventWatcher watcher) {
     private static final int DEFAULT_PAGE_SIZE = 1_000;
     private static final int EVENTS_PER_READ = 100;
 
@@ -26,7 +26,7 @@ record EventRoutes(QueueService service) {
     private static final int CHARACTERS_PER_ELEMENT = 100;
 
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/events", this::getEvents);
+        router.addRead("/v1/events", this::getEvents);
     }
 
     private Object getEvents(ApiCall call) {
@@ -34,12 +34,12 @@ record EventRoutes(QueueService service) {
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_EVENT_PAGE_SIZE);
         Duration wait = call.getWait();
         HistoryReader history = service.getHistory();
-        long lastSequence = readLastSequence();
+        long lastSequence = getLastSequence();
         long sequence = toSequence(call.getLongParameter(
                 "cursor", toCursor(history.getFirstEventSequence() - 1), 0, toCursor(lastSequence)));
         return sequence < lastSequence || wait.isZero()
                 ? readPage(sequence, limit)
-                : new LongPoll(() -> service.awaitEventAfter(sequence, wait), () -> readPage(sequence, limit));
+                : new LongPoll(() -> watcher.awaitEventAfter(sequence, wait), () -> readPage(sequence, limit));
     }
 
     long toCursor(long sequence) {
@@ -59,10 +59,8 @@ record EventRoutes(QueueService service) {
                 new ApiError(ErrorCode.CURSOR_EXPIRED, String.valueOf(cause.getMessage()), "cursor", null));
     }
 
-    /** Returns the sequence of the latest event, after confirming it with a quorum. */
-    long readLastSequence() {
-        return service.readState(queue -> service.getHistory().getLastEventSequence())
-                .join();
+    long getLastSequence() {
+        return service.getHistory().getLastEventSequence();
     }
 
     EventPage readPage(long afterSequence, int limit) {

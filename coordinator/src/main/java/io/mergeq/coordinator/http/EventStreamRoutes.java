@@ -4,14 +4,12 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
-import io.mergeq.api.EventPage;
-import io.mergeq.api.events.LogEntry;
-import io.mergeq.coordinator.QueueService;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the event log as Server-Sent Events. Each stream reads the history on its own thread, so a slow client delays
+ * Serves the event log as Server-Sent Events. Each stream writes on its own thread, so a slow client delays
  * no other and buffers one page at most.
  */
 final class EventStreamRoutes implements AutoCloseable {
@@ -32,10 +30,10 @@ final class EventStreamRoutes implements AutoCloseable {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
     private static final int PAGE_SIZE = 200;
 
-    /** Bounds how often a stream that has caught up waits on the state thread. */
+    /** Bounds how often a stream that has caught up reads the history. */
     private static final long BATCH_DELAY_MS = 50;
 
-    private final QueueService service;
+    private final ReadExecutor reads;
     private final EventRoutes events;
     private final ExecutorService executor = new ThreadPoolExecutor(
             0,
@@ -45,9 +43,9 @@ final class EventStreamRoutes implements AutoCloseable {
             new SynchronousQueue<>(),
             task -> new Thread(task, "http-event-stream"));
 
-    EventStreamRoutes(QueueService service) {
-        this.service = service;
-        this.events = new EventRoutes(service);
+    EventStreamRoutes(EventRoutes events, ReadExecutor reads) {
+        this.events = events;
+        this.reads = reads;
     }
 
     void registerRoutes(ApiRouter router) {
@@ -61,7 +59,7 @@ final class EventStreamRoutes implements AutoCloseable {
 
     private StreamingResponse openStream(ApiCall call) {
         call.checkParameters("cursor");
-        long lastCursor = events.toCursor(events.readLastSequence());
+        long lastCursor = events.toCursor(readLastSequence().join());
         long sequence = events.toSequence(call.getLongHeader(
                 "Last-Event-ID", call.getLongParameter("cursor", lastCursor, 0, lastCursor), 0, lastCursor));
         // An expired cursor is refused before the response starts.
@@ -91,7 +89,7 @@ final class EventStreamRoutes implements AutoCloseable {
                 sequence = writeEventsUntilHeartbeat(output, sequence);
                 // The stream ends for a removed user, and on a coordinator without a quorum, which gets no events.
                 call.authenticateUser();
-                events.readLastSequence();
+                readLastSequence().get();
             }
         } catch (IOException | ApiException | CompletionException | ExecutionException e) {
             LOG.debug("An event stream ended at sequence {}", sequence, e);
@@ -107,17 +105,28 @@ final class EventStreamRoutes implements AutoCloseable {
         for (Duration remaining = HEARTBEAT_INTERVAL;
                 !remaining.isNegative();
                 remaining = Duration.ofNanos(deadlineNanos - System.nanoTime())) {
-            service.awaitEventAfter(sequence, remaining).get();
-            EventPage page = events.readPage(sequence, PAGE_SIZE);
-            for (LogEntry entry : page.events()) {
-                writeMessage(output, "id: " + events.toCursor(++sequence) + "\ndata: " + ApiJson.formatJson(entry));
+            events.watcher().awaitEventAfter(sequence, remaining).get();
+            List<String> entries = readEntries(sequence);
+            for (String entry : entries) {
+                writeMessage(output, "id: " + events.toCursor(++sequence) + "\ndata: " + entry);
             }
             output.flush();
-            if (page.events().size() < PAGE_SIZE) {
+            if (entries.size() < PAGE_SIZE) {
                 Thread.sleep(BATCH_DELAY_MS);
             }
         }
         return sequence;
+    }
+
+    private CompletableFuture<Long> readLastSequence() {
+        return reads.runLinearizableRead(events::getLastSequence);
+    }
+
+    private List<String> readEntries(long afterSequence) throws InterruptedException, ExecutionException {
+        return reads.runLocalRead(() -> events.readPage(afterSequence, PAGE_SIZE).events().stream()
+                        .map(ApiJson::formatJson)
+                        .toList())
+                .get();
     }
 
     private static void writeMessage(OutputStream output, String fields) throws IOException {

@@ -17,6 +17,7 @@ import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
+import io.mergeq.coordinator.reporting.ChangeSearch;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.reporting.StatisticsReporter;
 import io.mergeq.coordinator.submission.BranchService;
@@ -24,20 +25,15 @@ import io.mergeq.replication.MembershipService;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** The HTTP server of one coordinator. */
 public final class HttpServer implements AutoCloseable {
 
-    private static final int LONG_POLL_THREAD_COUNT = 32;
-
-    private final VerdictWatcher watcher;
+    private final EventWatcher watcher;
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
-    private final ExecutorService longPollExecutor =
-            Executors.newFixedThreadPool(LONG_POLL_THREAD_COUNT, task -> new Thread(task, "http-long-poll"));
+    private final ReadExecutor reads;
     private final Javalin javalin;
 
     private HttpServer(
@@ -46,9 +42,10 @@ public final class HttpServer implements AutoCloseable {
             MembershipService members,
             BuildLogReader logs,
             Optional<RepositoryServices> repository) {
-        watcher = VerdictWatcher.start(service);
+        watcher = EventWatcher.start(service);
+        reads = new ReadExecutor(service);
         monitor = QueueMonitor.start(service, Clock.systemUTC());
-        eventStreams = new EventStreamRoutes(service);
+        eventStreams = new EventStreamRoutes(new EventRoutes(service, watcher), reads);
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
@@ -84,13 +81,17 @@ public final class HttpServer implements AutoCloseable {
                 .toList();
     }
 
+    int countLongPolls() {
+        return reads.countLongPolls();
+    }
+
     @Override
     public void close() {
         eventStreams.close();
         javalin.stop();
         monitor.close();
         watcher.close();
-        longPollExecutor.shutdownNow();
+        reads.close();
     }
 
     private void registerRoutes(
@@ -107,7 +108,7 @@ public final class HttpServer implements AutoCloseable {
                 authenticator,
                 new RequestBodyReader(
                         config.limits().maxRequestBytes(), config.limits().maxTargetsPerChange()),
-                longPollExecutor);
+                reads);
         PeerDirectory peers = new PeerDirectory(config, members);
         SignInLinks links = new SignInLinks(config.nodeId(), clock);
         new SessionRoutes(
@@ -133,19 +134,17 @@ public final class HttpServer implements AutoCloseable {
                 .registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
-        ChangeReader reader = new ChangeReader(service, branches.isPresent());
-        ChangeExplainer explainer = new ChangeExplainer(service, outcomes, reader::readChange, clock);
-        new ChangeRoutes(service, watcher, reader, explainer).registerRoutes(router);
+        new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, outcomes, clock)).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
-        new ChangeSearchRoutes(service, outcomes, clock).registerRoutes(router);
+        new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
         new BuildLogRoutes(logs).registerRoutes(router);
-        StatisticsReporter statistics = new StatisticsReporter(service, outcomes, clock);
-        router.addGet("/v1/statistics", call -> statistics.getStatistics());
+        var statistics = reads.shareRead("statistics", new StatisticsReporter(service, outcomes)::computeStatistics);
+        router.addRead("/v1/statistics", call -> statistics.get());
 
-        QueueRoutes queueRoutes = new QueueRoutes(service);
+        QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor);
         queueRoutes.registerRoutes(router);
         new ControlRoutes(service, queueRoutes).registerRoutes(router);
-        new EventRoutes(service).registerRoutes(router);
+        new EventRoutes(service, watcher).registerRoutes(router);
         eventStreams.registerRoutes(router);
         new CoordinatorRoutes(peers).registerRoutes(router);
         new MembershipRoutes(members).registerRoutes(router);

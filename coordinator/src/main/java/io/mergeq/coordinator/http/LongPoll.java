@@ -7,6 +7,6 @@ import java.util.function.Supplier;
  * A response that is delayed without holding a thread.
  *
  * @param trigger starts the wait; its future must complete within a bounded time
- * @param response computes the body after the wait
+ * @param response computes the body, or a future of it, after the wait
  */
 record LongPoll(Supplier<CompletableFuture<Void>> trigger, Supplier<Object> response) {}

@@ -5,19 +5,25 @@ import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Summarizes the queue and the cluster. */
-record QueueRoutes(QueueService service) {
+record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monitor) {
 
     void registerRoutes(ApiRouter router) {
-        router.addGet("/v1/queue", call -> readSummary());
-        router.addGet("/v1/cluster", call -> readClusterStatus());
+        // Only the state thread has the event cursor that belongs to a state.
+        Supplier<CompletableFuture<QueueSummary>> summary = reads.shareRead("queue", this::readSummary);
+        router.addRead("/v1/queue", call -> summary.get());
+        router.addRead("/v1/cluster", call -> readClusterStatus());
     }
 
     QueueSummary readSummary() {
@@ -26,10 +32,19 @@ record QueueRoutes(QueueService service) {
 
     private ClusterStatus readClusterStatus() {
         record Workers(List<ClusterStatus.WorkerStatus> sessions, List<String> drainedNames) {}
-        Workers workers = service.readState(queue -> new Workers(
+        Workers workers = service.readCopy((queue, submissions) -> new Workers(
                         listWorkers(queue), List.copyOf(queue.getLedger().getDrainedWorkers())))
                 .join();
-        return new ClusterStatus(HealthRoutes.getNodeStatus(service), workers.sessions(), workers.drainedNames());
+        Set<String> connectedNames = workers.sessions().stream()
+                .map(ClusterStatus.WorkerStatus::name)
+                .collect(Collectors.toSet());
+        return new ClusterStatus(
+                HealthRoutes.getNodeStatus(service),
+                workers.sessions(),
+                workers.drainedNames(),
+                monitor.listLostWorkers().stream()
+                        .filter(worker -> !connectedNames.contains(worker.name()))
+                        .toList());
     }
 
     private QueueSummary summarizeQueue(QueueView queue) {
@@ -52,6 +67,9 @@ record QueueRoutes(QueueService service) {
                         .count(),
                 queue.getAttribution().getQuarantines().size(),
                 sessions.stream().mapToLong(WorkerSession::slotCount).sum(),
+                ledger.streamActiveSessions()
+                        .mapToLong(WorkerSession::slotCount)
+                        .sum(),
                 queue.getLandingPause(),
                 MainlineStatus.of(queue.getMainline()),
                 FaultStatus.fromOutage(queue.getAttribution().getOutage()),

@@ -27,10 +27,18 @@ final class Responses {
     private Responses() {}
 
     static void writeJson(Context context, Object body) {
+        writeEncodedJson(context, encodeJson(body));
+    }
+
+    static byte[] encodeJson(Object body) {
+        return (ApiJson.formatJson(body) + "\n").getBytes(StandardCharsets.UTF_8);
+    }
+
+    static void writeEncodedJson(Context context, byte[] json) {
         context.contentType(ContentType.JSON)
                 .header("Cache-Control", "no-store")
                 .header("X-Content-Type-Options", "nosniff")
-                .result((ApiJson.formatJson(body) + "\n").getBytes(StandardCharsets.UTF_8));
+                .result(json);
     }
 
     static void writeFailure(Exception failure, Context context) {

@@ -14,7 +14,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The connector, threads and error handlers of Javalin and Jetty. */
 final class ServerSettings {
-    /** Threads beyond the limit on requests, so that refusals and health probes are answered under overload. */
+    /** Threads beyond the limits on writes and on blocking reads, so that refusals and health probes are answered under overload. */
     private static final int SPARE_THREAD_COUNT = 64;
 
     private static final int ACCEPT_QUEUE_SIZE = 1_024;
@@ -26,7 +26,7 @@ final class ServerSettings {
         settings.startup.showOldJavalinVersionWarning = false;
         settings.startup.startupWatcherEnabled = false;
         settings.http.prefer405over404 = true;
-        QueuedThreadPool threadPool = new QueuedThreadPool(ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
+        QueuedThreadPool threadPool = new QueuedThreadPool(2 * ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
         threadPool.setName("http");
         settings.jetty.threadPool = threadPool;
         settings.jetty.addConnector((server, http) -> createConnector(server, http, config));

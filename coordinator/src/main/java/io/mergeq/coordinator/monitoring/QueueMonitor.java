@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.monitoring;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.api.ClusterStatus;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
@@ -10,6 +11,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Clock;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,15 +30,21 @@ public final class QueueMonitor implements AutoCloseable {
     /** Loading a snapshot adds millions of events at once. Only this many of the latest are read. */
     private static final int MAX_BACKLOG = 50_000;
 
+    /** The events from before this process started that are searched for lost workers. */
+    private static final int EARLIER_EVENT_COUNT = 10_000;
+
     private final QueueService service;
+    private final LostWorkers lostWorkers;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final EventMetrics eventMetrics = new EventMetrics(registry);
     private final StateMetrics stateMetrics;
     private final Thread thread = new Thread(this::monitorQueue, "queue-monitor");
     private long cursor;
+    private long readySequence;
 
     private QueueMonitor(QueueService service, Clock clock) {
         this.service = service;
+        this.lostWorkers = new LostWorkers(clock);
         this.stateMetrics = new StateMetrics(registry, service, clock);
         service.registerMeters(registry);
         new JvmMemoryMetrics().bindTo(registry);
@@ -56,6 +64,11 @@ public final class QueueMonitor implements AutoCloseable {
         return registry.scrape();
     }
 
+    /** Returns the workers whose latest closed session expired within the last day. */
+    public List<ClusterStatus.LostWorker> listLostWorkers() {
+        return lostWorkers.listWorkers();
+    }
+
     @Override
     public void close() {
         thread.interrupt();
@@ -65,7 +78,8 @@ public final class QueueMonitor implements AutoCloseable {
 
     private void monitorQueue() {
         try {
-            cursor = service.awaitReadySequence().get();
+            readySequence = service.awaitReadySequence().get();
+            cursor = Math.max(0, readySequence - EARLIER_EVENT_COUNT);
             while (true) {
                 try {
                     readNewEvents();
@@ -90,8 +104,11 @@ public final class QueueMonitor implements AutoCloseable {
         while (cursor < lastSequence) {
             for (LoggedEvent logged : service.getHistory().readEvents(cursor, PAGE_SIZE)) {
                 cursor++;
-                eventMetrics.recordEvent(logged);
-                EventLogger.logEvent(logged, service.getHistory());
+                lostWorkers.recordEvent(logged);
+                if (cursor > readySequence) {
+                    eventMetrics.recordEvent(logged);
+                    EventLogger.logEvent(logged, service.getHistory());
+                }
             }
         }
     }

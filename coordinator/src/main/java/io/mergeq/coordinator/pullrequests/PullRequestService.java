@@ -12,7 +12,6 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.coordinator.http.ChangeReader;
 import io.mergeq.coordinator.http.PendingChangeLimit;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
@@ -52,11 +51,9 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
                 coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
         this.host = host;
         this.service = service;
-        ChangeExplainer explainer = new ChangeExplainer(
-                service,
-                new RecentOutcomes(service::getHistory),
-                new ChangeReader(service, true)::readChange,
-                Clock.systemUTC());
+        ChangeExplainer explainer =
+                new ChangeExplainer(service, new RecentOutcomes(service::getHistory), Clock.systemUTC());
+
         this.queue = new ReplicatedPullRequestQueue(
                 service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer);
     }

@@ -22,7 +22,9 @@ import io.mergeq.git.submission.InvalidBranchException;
 import io.mergeq.git.submission.SubmissionResult;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link QueueService} and branch submission to the reconciler's interface. */
@@ -55,7 +57,8 @@ record ReplicatedPullRequestQueue(
 
     @Override
     public Progress readProgress(ChangeId id) {
-        ChangeExplanation explanation = explainer.explainChange(id);
+        ChangeExplanation explanation =
+                Objects.requireNonNull(explainer.explainChanges(Set.of(id)).get(id));
         ChangeExplanation.Estimate estimate = explanation.estimate();
         return new Progress(explanation.summary(), estimate == null ? null : Instant.ofEpochMilli(estimate.landAtMs()));
     }

@@ -1,145 +1,187 @@
 package io.mergeq.coordinator.reporting;
 
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
-import io.mergeq.api.ChangeExplanation.WaitReason;
-import io.mergeq.api.VerdictDetail;
-import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.ledger.BuildRequest;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.estimate.DependencySnapshot;
-import io.mergeq.planner.estimate.LandEstimate;
 import io.mergeq.planner.estimate.LandEstimator;
 import java.time.Clock;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Explains changes. The planner's thread only copies a bounded snapshot; the calling thread computes the estimate. */
+/**
+ * Explains changes from the read copy of the queue. The changes of one call share one snapshot and one simulation, and the
+ * planner's thread supplies only probabilities. It is thread-safe.
+ */
 public final class ChangeExplainer {
+    /** A busy planner costs an explanation only its forecast. */
+    private static final long PLANNER_TIMEOUT_MS = 1_000;
+
     private final QueueService service;
     private final RecentOutcomes outcomes;
-    private final Function<ChangeId, ChangeDetail> changeReader;
+    private final ChangeReader changes;
     private final Clock clock;
+    private final WaitClassifier waits = new WaitClassifier();
 
-    /** The state of an undecided change. A held one has no {@code snapshot}. */
-    private record PendingState(
-            long timeMs, WaitStatus status, @Nullable DependencySnapshot snapshot) {}
+    /** An undecided change. {@code failureEvidence} names a failed build that holds it. */
+    private record Subject(
+            ChangeDetail change,
+            WaitStatus status,
+            List<String> stackedChanges,
+            @Nullable String failureEvidence) {}
 
-    public ChangeExplainer(
-            QueueService service, RecentOutcomes outcomes, Function<ChangeId, ChangeDetail> changeReader, Clock clock) {
+    private record Capture(Map<ChangeId, Subject> subjects, DependencySnapshot snapshot, long timeMs) {}
+
+    public ChangeExplainer(QueueService service, RecentOutcomes outcomes, Clock clock) {
         this.service = service;
         this.outcomes = outcomes;
-        this.changeReader = changeReader;
+        this.changes = ChangeReader.ofReadCopy(service, new ChangeMapper(ChangeExplanation.MAX_LIST_LENGTH));
         this.clock = clock;
     }
 
-    /** Returns the explanation of the change {@code id}, or throws what {@code changeReader} throws. */
-    public ChangeExplanation explainChange(ChangeId id) {
-        ChangeDetail change = changeReader.apply(id);
-        if (change.state().isFinal()) {
-            return explainVerdict(change);
-        }
-        return service.readPlanner((queue, planner) -> Optional.ofNullable(queue.findUndecidedChange(id))
-                        .map(pending -> captureState(queue, planner, pending)))
-                .join()
-                .map(state -> explainWait(change, state))
-                .orElseGet(() -> explainVerdict(changeReader.apply(id)));
-    }
-
-    private static PendingState captureState(QueueView queue, Planner planner, PendingChange change) {
-        return new PendingState(
-                queue.getTimeMs(),
-                WaitStatus.of(queue, change),
-                change.getHoldReason() == null ? DependencySnapshot.captureChange(queue, planner, change) : null);
-    }
-
-    private ChangeExplanation explainWait(ChangeDetail change, PendingState state) {
+    /** Returns the explanations of those of {@code ids} that exist on this coordinator. It blocks. */
+    public Map<ChangeId, ChangeExplanation> explainChanges(Set<ChangeId> ids) {
+        Capture capture = service.readCopy((queue, submissions) -> captureChanges(queue, submissions, ids))
+                .join();
         // The queue's time advances only with commands.
-        long nowMs = Math.max(state.timeMs(), clock.millis());
-        WaitStatus status =
-                state.status().reason() == WaitReason.BUILDING && hasOnlyOversizedBuilds(new ChangeId(change.id()))
-                        ? WaitStatus.OVERSIZED_BUILDS
-                        : state.status();
-        DependencySnapshot snapshot = state.snapshot();
-        if (snapshot == null) {
-            return new ChangeExplanation(
-                    change, nowMs, status.reason(), status.summary(), null, null, null, List.of(), List.of());
+        long nowMs = Math.max(capture.timeMs(), clock.millis());
+        Optional<Forecast> forecast = readLandProbabilities(capture.snapshot())
+                .map(probabilities ->
+                        new Forecast(capture.snapshot(), probabilities, outcomes.getTimingModel(), nowMs));
+        Map<ChangeId, ChangeExplanation> explanations = new HashMap<>();
+        capture.subjects()
+                .forEach((id, subject) ->
+                        explanations.put(id, explainWait(subject, forecast.flatMap(all -> all.findChange(id)), nowMs)));
+        for (ChangeId id : Sets.difference(ids, capture.subjects().keySet())) {
+            changes.findFinalChange(id).ifPresent(change -> explanations.put(id, explainVerdict(change, nowMs)));
         }
-        LandEstimate estimate = status.isPredictable()
-                ? LandEstimator.estimateLandTime(snapshot, outcomes.getTimingModel(), nowMs)
-                : null;
-        ExplanationGraph graph = new ExplanationGraph(snapshot, estimate);
-        return new ChangeExplanation(
-                change,
-                nowMs,
-                status.reason(),
-                status.summary(),
-                snapshot.getHead().isLikelyToLand()
-                        ? null
-                        : "It will probably fail: " + describeEvidence(change, snapshot) + ".",
-                snapshot.getHead().landProbability(),
-                estimate == null
-                        ? null
-                        : new ChangeExplanation.Estimate(
-                                estimate.medianAtMs(), estimate.p10AtMs(), estimate.p90AtMs(), snapshot.truncated()),
-                graph.listBlockers(),
-                graph.listNodes());
+        return explanations;
     }
 
-    private boolean hasOnlyOversizedBuilds(ChangeId id) {
-        return service.readSubmissions(view -> {
-                    Iterator<BuildRequest> requests =
-                            view.streamBuildRequests(id).iterator();
-                    return requests.hasNext()
-                            && Iterators.all(
-                                    requests,
-                                    request -> BuildRequestLimit.reduceRequest(request)
-                                            .isEmpty());
-                })
+    private Capture captureChanges(QueueView queue, SubmissionView submissions, Set<ChangeId> ids) {
+        List<PendingChange> undecided = ids.stream()
+                .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
+                .toList();
+        List<Build> failedBuilds = queue.getPendingChanges().stream()
+                .filter(change -> !change.getConclusiveBuilds().isEmpty())
+                .flatMap(change -> change.getConclusiveBuilds().stream())
+                .filter(build -> build.getRecord().result() == BuildResult.FAILED)
+                .toList();
+        Map<ChangeId, Subject> subjects = new HashMap<>();
+        for (PendingChange change : undecided) {
+            subjects.put(
+                    change.getId(),
+                    new Subject(
+                            changes.mapper().toDetail(change, queue, submissions),
+                            waits.classifyChange(queue, submissions, change),
+                            listStackedChanges(change),
+                            findFailureEvidence(change, failedBuilds)));
+        }
+        List<PendingChange> heads = undecided.stream()
+                .filter(change -> change.getHoldReason() == null)
+                .toList();
+        return new Capture(subjects, DependencySnapshot.captureChanges(queue, heads), queue.getTimeMs());
+    }
+
+    private static List<String> listStackedChanges(PendingChange change) {
+        return Streams.stream(
+                        Traverser.forTree(PendingChange::getPendingChildren).breadthFirst(change))
+                .skip(1)
+                .limit(ChangeExplanation.MAX_LIST_LENGTH)
+                .map(descendant -> descendant.getId().value())
+                .toList();
+    }
+
+    private static @Nullable String findFailureEvidence(PendingChange change, List<Build> failedBuilds) {
+        Build evidence = null;
+        for (Build build : failedBuilds) {
+            if (build.getHead() == change || (evidence == null && build.includesDependency(change))) {
+                evidence = build;
+            }
+        }
+        if (evidence == null) {
+            return null;
+        }
+        List<String> targets = evidence.getRecord().failedTargets();
+        return "build " + evidence.getId()
+                + (evidence.getHead() == change ? "" : " of " + evidence.getHead() + ", which includes it,")
+                + " failed" + (targets.isEmpty() ? "" : " on " + targets.get(0));
+    }
+
+    private Optional<double[]> readLandProbabilities(DependencySnapshot snapshot) {
+        if (snapshot.nodes().isEmpty()) {
+            return Optional.empty();
+        }
+        return service.readPlanner((queue, planner) -> Optional.of(snapshot.nodes().stream()
+                        .mapToDouble(node ->
+                                getLandProbability(queue, planner, node.spec().id()))
+                        .toArray()))
+                .completeOnTimeout(Optional.empty(), PLANNER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 
-    private static String describeEvidence(ChangeDetail change, DependencySnapshot snapshot) {
-        if (snapshot.nodes().stream()
-                .anyMatch(node -> node.spec().id().value().equals(change.parent()) && !node.isLikelyToLand())) {
-            return "its parent " + change.parent() + " is unlikely to land";
+    /** The change {@code id} may have become final or held since the snapshot. */
+    private double getLandProbability(QueueView queue, Planner planner, ChangeId id) {
+        PendingChange pending = queue.findPendingChange(id);
+        if (pending != null) {
+            return planner.getLandProbability(pending);
         }
-        return change.builds().stream()
-                .filter(build -> build.result() == BuildResult.FAILED)
-                .reduce((earlier, later) -> later)
-                .map(build -> "build " + build.id() + " failed"
-                        + (build.failedTargets().isEmpty()
-                                ? ""
-                                : " on " + build.failedTargets().get(0)))
-                .orElse("none of its own builds has failed, but other builds and recent outcomes indicate a failure");
+        FinalChange change = service.getHistory().findChange(id);
+        return change != null && change.outcome().isLanded() ? 1 : 0;
     }
 
-    private ChangeExplanation explainVerdict(ChangeDetail change) {
-        VerdictDetail verdict = Objects.requireNonNull(change.verdict());
+    private static ChangeExplanation explainWait(Subject subject, Optional<ChangeForecast> forecast, long nowMs) {
+        boolean isPredictable = subject.status().isPredictable();
+        return new ChangeExplanation(
+                subject.change(),
+                nowMs,
+                subject.status().reason(),
+                subject.status().summary(),
+                forecast.map(known -> findWarning(subject, known)).orElse(null),
+                forecast.map(ChangeForecast::getLandProbability).orElse(null),
+                forecast.filter(known -> isPredictable)
+                        .map(ChangeForecast::findEstimate)
+                        .orElse(null),
+                forecast.map(known -> known.listBlockers(isPredictable)).orElse(List.of()),
+                forecast.map(known -> known.listNodes(isPredictable)).orElse(List.of()),
+                subject.stackedChanges());
+    }
+
+    /** A low probability that rests only on the outcomes of other changes is no reason for a warning. */
+    private static @Nullable String findWarning(Subject subject, ChangeForecast forecast) {
+        String evidence = forecast.isParentUnlikelyToLand()
+                ? "its parent " + subject.change().parent() + " is unlikely to land"
+                : subject.failureEvidence();
+        return evidence == null || LandEstimator.isLikely(forecast.getLandProbability())
+                ? null
+                : "It will probably fail: " + evidence + ".";
+    }
+
+    private static ChangeExplanation explainVerdict(ChangeDetail change, long nowMs) {
         String prefix = switch (change.state()) {
             case LANDED -> "Landed: ";
             case FAILED -> "Failed: ";
             default -> "Cancelled: ";
         };
-        return new ChangeExplanation(
-                change,
-                clock.millis(),
-                null,
-                prefix + verdict.describeOutcome(),
-                null,
-                null,
-                null,
-                List.of(),
-                List.of());
+        String summary = prefix + Objects.requireNonNull(change.verdict()).describeOutcome();
+        return new ChangeExplanation(change, nowMs, null, summary, null, null, null, List.of(), List.of(), List.of());
     }
 }

@@ -4,6 +4,7 @@ import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.planner.estimate.OutcomeSample;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,19 +13,19 @@ import java.util.Map;
 /**
  * What reports need of one final change. Its size is bounded.
  *
- * @param targets the change's first {@link #MAX_TARGETS} targets
  * @param flakyTargets one element for each target that each flaky build named
  * @param buildTimesMs the slot time of its retained builds
  */
 record OutcomeDigest(
         FinalChangeSummary summary,
         OutcomeSample sample,
-        List<String> targets,
+        SearchEntry searchEntry,
         List<String> flakyTargets,
         Map<BuildKind, Long> buildTimesMs) {
-    private static final int MAX_TARGETS = 100;
+    static final int MAX_TARGETS = 100;
 
-    static OutcomeDigest of(FinalChangeSummary summary, ChangeOutcome outcome) {
+    static OutcomeDigest of(FinalChangeSummary summary, FinalChange change) {
+        ChangeOutcome outcome = change.outcome();
         Map<BuildKind, Long> buildTimesMs = new EnumMap<>(BuildKind.class);
         for (BuildRecord build : outcome.builds()) {
             long endMs = build.completion() == null
@@ -35,7 +36,7 @@ record OutcomeDigest(
         return new OutcomeDigest(
                 summary,
                 OutcomeSample.of(outcome),
-                outcome.spec().targets().stream().limit(MAX_TARGETS).toList(),
+                SearchEntry.of(change),
                 OutcomeSample.findFlakes(outcome).stream()
                         .flatMap(build -> build.failedTargets().stream())
                         .limit(MAX_TARGETS)

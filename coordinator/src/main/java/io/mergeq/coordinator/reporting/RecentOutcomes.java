@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.reporting;
 
-import com.google.common.collect.Lists;
 import io.mergeq.coordinator.storage.ChangeFilter;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.coordinator.storage.HistoryReader;
@@ -28,11 +27,6 @@ public final class RecentOutcomes {
 
     public RecentOutcomes(Supplier<HistoryReader> history) {
         this.history = history;
-    }
-
-    /** Returns the latest final changes, newest first. */
-    public List<FinalChangeSummary> listChanges() {
-        return Lists.reverse(getDigests()).stream().map(OutcomeDigest::summary).toList();
     }
 
     /** Returns the latest final changes, oldest first. */
@@ -74,9 +68,7 @@ public final class RecentOutcomes {
                 if (summary.index() <= lastIndex || added.size() == MAX_COUNT) {
                     return added;
                 }
-                added.add(OutcomeDigest.of(
-                        summary,
-                        Objects.requireNonNull(reader.findChange(summary.id())).outcome()));
+                added.add(OutcomeDigest.of(summary, Objects.requireNonNull(reader.findChange(summary.id()))));
             }
             cursor = page.nextCursor();
         } while (cursor != null);

@@ -9,61 +9,37 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeSpec;
-import java.time.Clock;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Computes statistics at most once a second. The state thread only copies references to immutable records. */
-public final class StatisticsReporter {
-    private static final long MAX_AGE_MS = 1_000;
-
-    private final QueueService service;
-    private final RecentOutcomes outcomes;
-    private final Clock clock;
-    private @Nullable QueueStatistics cachedStatistics;
-    private long cachedAtMs;
-
+/** Computes statistics. The read copy's thread only copies references to immutable records. */
+public record StatisticsReporter(QueueService service, RecentOutcomes outcomes) {
     private record StateCopy(List<ChangeSpec> changes, List<BuildRecord> builds) {}
 
-    public StatisticsReporter(QueueService service, RecentOutcomes outcomes, Clock clock) {
-        this.service = service;
-        this.outcomes = outcomes;
-        this.clock = clock;
-    }
-
-    public QueueStatistics getStatistics() {
-        // The read can wait for a quorum, so it must not hold the lock.
-        return getOrComputeStatistics(service.readState(queue -> new StateCopy(
+    public QueueStatistics computeStatistics() {
+        StateCopy state = service.readCopy((queue, submissions) -> new StateCopy(
                         queue.getPendingChanges().stream()
                                 .map(PendingChange::getSpec)
                                 .toList(),
                         queue.getLedger().getChargedBuilds().stream()
                                 .map(Build::getRecord)
                                 .toList()))
-                .join());
-    }
-
-    private synchronized QueueStatistics getOrComputeStatistics(StateCopy state) {
-        if (cachedStatistics == null || Math.abs(clock.millis() - cachedAtMs) > MAX_AGE_MS) {
-            List<OutcomeDigest> digests = outcomes.getDigests();
-            List<OutcomeDigest> landed =
-                    digests.stream().filter(digest -> digest.sample().landed()).toList();
-            LatencyStatistics latencies = new LatencyStatistics(
-                    landed.stream().map(OutcomeDigest::summary).toList());
-            cachedStatistics = new QueueStatistics(
-                    digests.size(),
-                    latencies.computeTotal(),
-                    latencies.computeHistory(),
-                    Stream.of(BuildKind.values())
-                            .map(kind -> computeBudgetUse(kind, state.builds(), digests))
-                            .toList(),
-                    TargetStatistics.findContendedTargets(state.changes()),
-                    TargetStatistics.findFlakyTargets(landed));
-            cachedAtMs = clock.millis();
-        }
-        return cachedStatistics;
+                .join();
+        List<OutcomeDigest> digests = outcomes.getDigests();
+        List<OutcomeDigest> landed =
+                digests.stream().filter(digest -> digest.sample().landed()).toList();
+        LatencyStatistics latencies = new LatencyStatistics(
+                landed.stream().map(OutcomeDigest::summary).toList());
+        return new QueueStatistics(
+                digests.size(),
+                latencies.computeTotal(),
+                latencies.computeHistory(),
+                Stream.of(BuildKind.values())
+                        .map(kind -> computeBudgetUse(kind, state.builds(), digests))
+                        .toList(),
+                TargetStatistics.findContendedTargets(state.changes()),
+                TargetStatistics.findFlakyTargets(landed));
     }
 
     private static BudgetUse computeBudgetUse(BuildKind kind, List<BuildRecord> builds, List<OutcomeDigest> digests) {

@@ -42,7 +42,7 @@ final class TargetStatistics {
 
     private static long countChanges(List<OutcomeDigest> changes, String target) {
         return changes.stream()
-                .filter(change -> change.targets().contains(target)
+                .filter(change -> change.searchEntry().targets().contains(target)
                         || change.flakyTargets().contains(target))
                 .count();
     }

@@ -4,6 +4,8 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,19 @@ final class HistoryKeys {
         };
         // The length ensures that no author's prefix starts with that of another author.
         return new HistoryKeys(author == null ? "s" + stateCode : "a" + author.length() + ":" + author + stateCode);
+    }
+
+    /** Returns the authors in the filter indexes, with one seek for each. */
+    static List<String> scanAuthors(KeyValueStore store) {
+        List<String> authors = new ArrayList<>();
+        byte[] startKey = {'a'};
+        List<byte[]> keys = store.scanKeysDescending(startKey, new byte[] {'b'}, 1);
+        while (!keys.isEmpty()) {
+            byte[] authorPrefix = Arrays.copyOf(keys.get(0), keys.get(0).length - Long.BYTES - 1);
+            authors.add(new String(authorPrefix, StandardCharsets.UTF_8).split(":", 2)[1]);
+            keys = store.scanKeysDescending(startKey, authorPrefix, 1);
+        }
+        return authors;
     }
 
     /** Returns the key whose value is the change's key in {@link #CHANGES}. */

@@ -24,6 +24,9 @@ public interface HistoryReader extends SequenceIndex {
     /** Lists final changes, most recently resolved first, from {@code cursor} or else from the newest. */
     Page<FinalChangeSummary> listChanges(ChangeFilter filter, @Nullable Long cursor, int limit);
 
+    /** Returns the distinct authors of the final changes, in time linear in their number. */
+    List<String> listAuthors();
+
     /** Returns up to {@code count} of the latest outcomes, oldest first; fewer if they exceed {@link #MAX_RECENT_OUTCOME_BYTES}. */
     List<ChangeOutcome> getRecentOutcomes(int count);
 

@@ -77,6 +77,14 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
     }
 
     @Override
+    public List<String> listAuthors() {
+        try (Access unused = acquireSharedAccess()) {
+            buffer.flushWrites();
+            return HistoryKeys.scanAuthors(store);
+        }
+    }
+
+    @Override
     public List<ChangeOutcome> getRecentOutcomes(int count) {
         requireAtLeast("count", count, 0);
         try (Access unused = acquireSharedAccess()) {

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
@@ -58,7 +59,7 @@ class ExplanationRoutesTest {
 
         runBuild("a", BuildResult.PASSED);
         assertThat(explainChange("a").summary()).isEqualTo("Landed: build b1 passed");
-        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUDGET);
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.PLANNING);
         assertThat(explainChange("b").estimate()).isNotNull();
 
         server.createClient("admin").getControls().pauseLanding("release freeze");
@@ -80,6 +81,60 @@ class ExplanationRoutesTest {
         ChangeExplanation explanation = explainChange("a");
         assertThat(explanation.change().state()).isEqualTo(ChangeState.PENDING);
         assertThat(explanation.warning()).isEqualTo("It will probably fail: build b2 failed.");
+    }
+
+    @Test
+    void blamesTheBudgetOnlyWhileNoSlotIsFree() {
+        openSession();
+        submitChange("a", "x");
+        submitChange("b", "x");
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
+
+        server.service.applyCommand(new Command.SetBudget(1, "admin"));
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUDGET);
+
+        server.service.applyCommand(new Command.SetWorkerDrained("worker", true, "admin"));
+        assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.NO_CAPACITY);
+    }
+
+    @Test
+    void warnsOnlyOfBuildsThatHoldTheChange() {
+        server.service.landProbability = 0.1;
+        openSession();
+        submitChange("typo", "x");
+        assertThat(explainChange("typo").landProbability()).isEqualTo(0.1);
+        assertThat(explainChange("typo").warning()).isNull();
+
+        submitChange("dependent", "x");
+        runBuild("dependent", BuildResult.FAILED);
+
+        assertThat(explainChange("typo").warning())
+                .isEqualTo("It will probably fail: build b1 of dependent, which includes it, failed.");
+    }
+
+    @Test
+    void abbreviatesLongListsOnlyInAnExplanation() {
+        openSession();
+        for (int index = 0; index <= 150; index++) {
+            ChangeSpec spec = new ChangeSpec(new ChangeId("c" + index), "author", "", List.of("x"), 1, null);
+            server.service.applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", "")));
+        }
+        server.service.applyCommand(new Command.FundBuild(new ChangeId("c150"), BuildKind.SPECULATIVE, List.of()));
+
+        ChangeDetail change = explainChange("c150").change();
+
+        assertThat(change.dependencyCount()).isEqualTo(150);
+        assertThat(change.dependencies())
+                .hasSize(ChangeExplanation.MAX_LIST_LENGTH)
+                .endsWith("c149");
+        assertThat(change.builds().get(0).assumesLandedCount()).isEqualTo(150);
+        assertThat(change.builds().get(0).assumesLanded())
+                .hasSize(ChangeExplanation.MAX_LIST_LENGTH)
+                .startsWith("c0");
+        assertThat(server.client.getChange("c150").builds().get(0).assumesLanded())
+                .hasSize(150);
     }
 
     @Test

@@ -88,18 +88,45 @@ class HttpServerTest {
     }
 
     @Test
-    void refusesRequestsBeyondConcurrencyLimitAndRecovers() throws IOException {
+    void refusesWritesBeyondConcurrencyLimitAndRecovers() throws IOException {
         server.service.quorum = new CompletableFuture<>();
-        List<CompletableFuture<HttpResponse<String>>> blocked = Stream.generate(() -> server.startGet("/v1/queue"))
+        HttpRequest write = server.createBuilder("/v1/queue/pause", "admin")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"reason\":\"test\"}"))
+                .build();
+        List<CompletableFuture<HttpResponse<String>>> blocked = Stream.generate(
+                        () -> ServerFixture.HTTP.sendAsync(write, HttpResponse.BodyHandlers.ofString()))
                 .limit(ApiLimits.MAX_REQUESTS_IN_FLIGHT)
                 .toList();
         await().atMost(Duration.ofSeconds(60)).until(() -> server.service.readCount.get() == blocked.size());
-        assertThat(parseError(server.sendGet("/v1/queue")).code()).isEqualTo(ErrorCode.OVERLOADED);
+
+        assertThat(parseError(server.sendPost("/v1/sessions", "")).code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(server.sendAnonymousGet("/healthz").statusCode()).isEqualTo(200);
 
         server.service.quorum.complete(null);
         assertThat(blocked).allMatch(response -> response.join().statusCode() == 200);
-        assertThat(server.sendGet("/v1/queue").statusCode()).isEqualTo(200);
+        assertThat(server.sendPost("/v1/sessions", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void servesWritesWhileManyReadsWaitForTheReadCopy() {
+        server.client.submitChange(createRequest("a", "x"));
+        server.service.readCopyGate = new CompletableFuture<>();
+        List<CompletableFuture<HttpResponse<String>>> blocked = Stream.of(
+                        "changes", "changes/a", "changes/a/explanation", "change-search", "statistics", "cluster")
+                .flatMap(route -> Stream.generate(() -> server.startGet("/v1/" + route))
+                        .limit(ApiLimits.MAX_REQUESTS_IN_FLIGHT / 2))
+                .toList();
+        await().atMost(Duration.ofSeconds(60)).until(() -> server.service.readCopyGate.getNumberOfDependents() > 0);
+
+        server.client.submitChange(createRequest("b", "x"));
+        assertThat(server.client.cancelChange("b").state()).isEqualTo(ChangeState.CANCELLED);
+        assertThat(blocked)
+                .noneMatch(response -> response.isDone() && response.join().statusCode() == 200);
+
+        server.service.readCopyGate.complete(null);
+        // On a slow machine, a read can exceed its time in the queue.
+        assertThat(blocked).map(response -> response.join().statusCode()).isSubsetOf(200, 429);
+        assertThat(server.client.getChange("a").submitter()).isEqualTo("alice");
     }
 
     @Test
@@ -108,7 +135,7 @@ class HttpServerTest {
                         () -> server.startGet("/v1/events?cursor=1&wait_ms=25000"))
                 .limit(20)
                 .toList();
-        await().atMost(Duration.ofSeconds(60)).until(() -> server.service.readCount.get() >= polls.size());
+        server.awaitLongPolls(polls.size());
 
         server.close();
 

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.reflect.Reflection;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The production state machine and store, without replication, planning or workers. */
 final class InMemoryQueueService implements QueueService {
@@ -30,8 +32,14 @@ final class InMemoryQueueService implements QueueService {
     /** Reads and commands start when this completes, and fail if it does. */
     volatile CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
 
+    /** Reads of the read copy start when this completes. */
+    volatile CompletableFuture<Void> readCopyGate = CompletableFuture.completedFuture(null);
+
     /** Runs before each access to the history. */
     volatile Runnable historyHook = () -> {};
+
+    /** Unless null, replaces the planner's estimate for every change. */
+    volatile @Nullable Double landProbability;
 
     volatile List<String> awaitedPeerIds = List.of();
     volatile CompletableFuture<Long> readySequence = CompletableFuture.completedFuture(0L);
@@ -65,12 +73,17 @@ final class InMemoryQueueService implements QueueService {
 
     @Override
     public <T> CompletableFuture<T> readPlanner(BiFunction<QueueView, Planner, T> reader) {
-        return readState(queue -> reader.apply(queue, Policy.DEFAULT.createPlanner(queue, List.of())));
+        return readState(queue -> reader.apply(queue, createPlanner(queue)));
     }
 
     @Override
-    public <T> CompletableFuture<T> readSubmissions(Function<SubmissionView, T> reader) {
-        return readState(queue -> reader.apply(store.getSubmissionView()));
+    public <T> CompletableFuture<T> readQueue(BiFunction<QueueView, SubmissionView, T> reader) {
+        return readState(queue -> reader.apply(queue, store.getSubmissionView()));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readCopy(BiFunction<QueueView, SubmissionView, T> reader) {
+        return readCopyGate.thenApply(unused -> runReader(queue -> reader.apply(queue, store.getSubmissionView())));
     }
 
     @Override
@@ -108,6 +121,12 @@ final class InMemoryQueueService implements QueueService {
                 0,
                 awaitedPeerIds.isEmpty(),
                 awaitedPeerIds);
+    }
+
+    private Planner createPlanner(QueueView queue) {
+        return landProbability == null
+                ? Policy.DEFAULT.createPlanner(queue, List.of())
+                : Reflection.newProxy(Planner.class, (proxy, method, arguments) -> landProbability);
     }
 
     private synchronized <T> T runReader(Function<QueueView, T> reader) {

@@ -4,7 +4,6 @@ import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static io.mergeq.coordinator.http.ServerFixture.createRequest;
 import static io.mergeq.coordinator.http.ServerFixture.parseError;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
@@ -15,6 +14,7 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.core.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -181,10 +181,10 @@ class ReadRoutesTest {
     void completesLongPollsOnVerdict() throws Exception {
         assertThat(server.client.getChange("a", Duration.ofMillis(10)).state()).isEqualTo(ChangeState.PENDING);
         long cursor = server.client.getQueueSummary().eventCursor();
-        int readCount = server.service.readCount.get();
+
         Future<HttpResponse<String>> change = server.startGet("/v1/changes/a?wait_ms=25000");
         Future<HttpResponse<String>> events = server.startGet("/v1/events?wait_ms=25000&cursor=" + cursor);
-        await().until(() -> server.service.readCount.get() >= readCount + 2);
+        server.awaitLongPolls(2);
         server.client.cancelChange("a");
         assertThat(change.get(20, TimeUnit.SECONDS).body()).contains("\"state\":\"cancelled\"");
         assertThat(events.get(20, TimeUnit.SECONDS).body()).contains("change_cancelled");
@@ -214,10 +214,14 @@ class ReadRoutesTest {
     }
 
     private List<String> listIds(ChangeFilter filter, int limit) {
+        return listIds(server.client, filter, limit);
+    }
+
+    static List<String> listIds(QueueClient client, ChangeFilter filter, int limit) {
         List<String> ids = new ArrayList<>();
         String cursor = null;
         do {
-            ChangePage page = server.client.listChanges(filter, cursor, limit);
+            ChangePage page = client.listChanges(filter, cursor, limit);
             assertThat(page.changes()).hasSizeLessThanOrEqualTo(limit);
             page.changes().forEach(change -> ids.add(change.id()));
             cursor = page.nextCursor();

@@ -16,10 +16,14 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,24 @@ class ReportRoutesTest {
         server.client.cancelChange("first");
         assertThat(searchIds("")).containsExactly("second", "wide", "first", "flaky");
         assertThat(searchIds("state=cancelled")).containsExactly("first");
+    }
+
+    @Test
+    void searchesTheTargetsOfFinalChangesAndOfChangesNewerThanTheLastSearch() throws IOException {
+        assertThat(searchIds("query=//x")).containsExactly("first", "flaky");
+        assertThat(searchIds("target=//x")).containsExactly("first", "wide", "flaky");
+
+        List<String> targets =
+                IntStream.range(100, 300).mapToObj(index -> "//x" + index).toList();
+        ChangeSpec spec = new ChangeSpec(new ChangeId("large"), "author", "", targets, 1, null);
+        server.service.applyCommand(
+                new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "alice", "")));
+        server.client.cancelChange("large");
+
+        assertThat(searchIds("query=//x")).containsExactly("first", "large", "flaky");
+        assertThat(searchIds("target=//x")).containsExactly("first", "wide", "flaky");
+        assertThat(searchIds("query=x299")).containsExactly("large");
+        assertThat(searchIds("target=//x299&state=cancelled")).containsExactly("large");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
@@ -140,6 +141,10 @@ final class ServerFixture implements AutoCloseable {
     HttpRequest.Builder createBuilder(String path, String user) {
         return createBuilder(path)
                 .header("Authorization", "Bearer " + tokens.get(user).value());
+    }
+
+    void awaitLongPolls(int expectedCount) {
+        await().atMost(Duration.ofSeconds(60)).until(() -> server.countLongPolls() == expectedCount);
     }
 
     List<String> listRoutes() {

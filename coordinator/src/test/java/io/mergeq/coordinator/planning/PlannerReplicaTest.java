@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.storage.QueueStore;
+import io.mergeq.coordinator.storage.StoreFollower;
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.PendingChange;
@@ -37,7 +38,7 @@ class PlannerReplicaTest {
     private final PlannerReplica replica = new PlannerReplica(plannerLoop, store, Policy.SINGLE_PATH);
 
     @ParameterizedTest
-    @ValueSource(ints = {1, PlannerReplica.MAX_BACKLOG_BYTES / 4, PlannerReplica.MAX_BACKLOG_BYTES})
+    @ValueSource(ints = {1, StoreFollower.MAX_BACKLOG_BYTES / 4, StoreFollower.MAX_BACKLOG_BYTES})
     void copyReachesTheStoresStateFromAnyBacklog(int entryBytes) {
         applyCommands(
                 entryBytes,
@@ -88,7 +89,7 @@ class PlannerReplicaTest {
         });
         plannerLoop.advanceTime(1_000);
 
-        applyCommands(PlannerReplica.MAX_BACKLOG_BYTES + 1, createSubmission("a"), createSubmission("b"));
+        applyCommands(StoreFollower.MAX_BACKLOG_BYTES + 1, createSubmission("a"), createSubmission("b"));
         plannerLoop.advanceTime(1_000);
 
         assertThat(proposed).containsExactly(createFunding("a"));
@@ -99,7 +100,7 @@ class PlannerReplicaTest {
             CommandBatch entry = new CommandBatch(0, List.of(command));
             store.applyEntry(
                     entry, transition -> assertThat(transition.rejection()).isNull());
-            replica.applyEntry(entry, entryBytes);
+            replica.getFollower().applyEntry(entry, entryBytes);
         }
     }
 

@@ -16,8 +16,11 @@ public sealed interface ChangeList {
     List<List<ChangeId>> listIdSegments(SequenceIndex index);
 
     default List<ChangeId> listIds(SequenceIndex index) {
-        return listIdSegments(index).stream().flatMap(List::stream).toList();
+        return listFirstIds(index, size());
     }
+
+    /** Returns the first {@code limit} of {@link #listIds}, without looking up the others. */
+    List<ChangeId> listFirstIds(SequenceIndex index, int limit);
 
     /** The form of rules version 1, and of every empty list. Its size is linear in the number of changes. */
     record Ids(List<ChangeId> ids) implements ChangeList {
@@ -33,6 +36,11 @@ public sealed interface ChangeList {
         @Override
         public List<List<ChangeId>> listIdSegments(SequenceIndex index) {
             return List.of(ids);
+        }
+
+        @Override
+        public List<ChangeId> listFirstIds(SequenceIndex index, int limit) {
+            return ids.subList(0, Math.min(limit, ids.size()));
         }
 
         @Override
@@ -58,6 +66,15 @@ public sealed interface ChangeList {
                     .map(segment -> segment.streamSequences()
                             .mapToObj(index::getChangeId)
                             .toList())
+                    .toList();
+        }
+
+        @Override
+        public List<ChangeId> listFirstIds(SequenceIndex index, int limit) {
+            return segments.stream()
+                    .flatMapToLong(segment -> segment.selectFirst(limit).streamSequences())
+                    .limit(limit)
+                    .mapToObj(index::getChangeId)
                     .toList();
         }
 

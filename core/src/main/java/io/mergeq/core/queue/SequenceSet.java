@@ -57,6 +57,11 @@ public final class SequenceSet {
         return bitmap.contains(Math.toIntExact(sequence));
     }
 
+    /** Returns the set of the {@code limit} smallest sequences. */
+    public SequenceSet selectFirst(int limit) {
+        return limit >= size() ? this : new SequenceSet(bitmap.limit(limit));
+    }
+
     /** Returns the sequences in ascending order. */
     public LongStream streamSequences() {
         return Arrays.stream(bitmap.toArray()).asLongStream();

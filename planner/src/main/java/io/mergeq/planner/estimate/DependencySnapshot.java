@@ -2,19 +2,19 @@ package io.mergeq.planner.estimate;
 
 import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.planner.Planner;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable copy of one pending change and its nearest transitive dependencies.
+ * An immutable copy of some pending changes and their nearest transitive dependencies.
  *
- * @param nodes in queue order, so the change itself is the last
+ * @param nodes in queue order
  * @param slotCount the number of builds that the budget and the workers allow at once
- * @param truncated whether dependencies were omitted to bound the work
  */
-public record DependencySnapshot(List<Node> nodes, int slotCount, boolean truncated) {
+public record DependencySnapshot(List<Node> nodes, Map<ChangeId, Integer> indexesById, int slotCount) {
     /**
      * One pending change.
      *
@@ -22,30 +22,23 @@ public record DependencySnapshot(List<Node> nodes, int slotCount, boolean trunca
      * @param paths its running and passed builds that can land it
      * @param backlogCount the number of earlier changes that await a build, less the free slots
      * @param durationMs the duration of a passed build
+     * @param truncated whether transitive dependencies were omitted to bound the work
      */
     public record Node(
             ChangeSpec spec,
 
-            double landProbability,
             List<Integer> dependencies,
             List<PathBuild> paths,
             int backlogCount,
             @Nullable Long durationMs,
-            boolean hasFailedBuild) {
-        public boolean isLikelyToLand() {
-            return landProbability >= 0.5;
-        }
-    }
+            boolean hasFailedBuild,
+            boolean truncated) {}
 
     /** A running or passed build. {@code omittedDependencies} are the indexes of the nodes that it assumes not to land. */
     public record PathBuild(long fundedAtMs, boolean passed, List<Integer> omittedDependencies) {}
 
-    /** Copies {@code change}, which must not be held. Call it on the thread that applies commands. */
-    public static DependencySnapshot captureChange(QueueView queue, Planner planner, PendingChange change) {
-        return new SnapshotBuilder(queue, planner).buildSnapshot(change);
-    }
-
-    public Node getHead() {
-        return nodes.get(nodes.size() - 1);
+    /** Copies {@code heads}, which must not be held. Call it on the thread that applies commands. */
+    public static DependencySnapshot captureChanges(QueueView queue, List<PendingChange> heads) {
+        return new SnapshotBuilder(queue).buildSnapshot(heads);
     }
 }

@@ -1,10 +1,8 @@
 package io.mergeq.planner.estimate;
 
-import java.util.List;
-
 /**
  * When a change lands, given that it does.
  *
- * @param resolveTimesMs the median time at which each node of the snapshot becomes final
+ * @param resolveAtMs the median time at which the change becomes final, whether or not it lands
  */
-public record LandEstimate(long p10AtMs, long medianAtMs, long p90AtMs, List<Long> resolveTimesMs) {}
+public record LandEstimate(long p10AtMs, long medianAtMs, long p90AtMs, long resolveAtMs) {}

@@ -6,15 +6,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Estimates a land time by Monte Carlo simulation, on any thread. A trial samples each change's outcome and build
+ * Estimates land times by Monte Carlo simulation, on any thread. A trial samples each change's outcome and build
  * duration in queue order. A change lands when its dependencies are final and a build that matches their sampled
  * outcomes has passed. If no current build matches, a new one starts once the last unexpected outcome is detected.
  */
 public final class LandEstimator {
-    private static final int TRIAL_COUNT = 200;
+    private static final int MAX_TRIAL_COUNT = 200;
+    private static final int MIN_TRIAL_COUNT = 30;
+    /** Bounds the product of nodes and trials, down to {@link #MIN_TRIAL_COUNT}. */
+    private static final int MAX_SAMPLE_COUNT = 300_000;
 
     private final DependencySnapshot snapshot;
     private final TimingModel model;
@@ -22,56 +25,80 @@ public final class LandEstimator {
     /** The fixed seed makes coordinators with equal inputs agree. */
     private final SplittableRandom random = new SplittableRandom(0);
 
+    private final double[] landProbabilities;
+    private final int trialCount;
+    private final int[][] dependencies;
     private final boolean[] lands;
     private final long[] detectedAtMs;
-    private final long[][] resolvedAtMs;
+    private final long[] resolvedAtMs;
 
-    private LandEstimator(DependencySnapshot snapshot, TimingModel model, long nowMs) {
+    private LandEstimator(DependencySnapshot snapshot, double[] landProbabilities, TimingModel model, long nowMs) {
         this.snapshot = snapshot;
+        this.landProbabilities = landProbabilities;
         this.model = model;
         this.nowMs = nowMs;
         lands = new boolean[snapshot.nodes().size()];
+        trialCount = Math.max(MIN_TRIAL_COUNT, Math.min(MAX_TRIAL_COUNT, MAX_SAMPLE_COUNT / lands.length));
+        dependencies = snapshot.nodes().stream()
+                .map(node ->
+                        node.dependencies().stream().mapToInt(Integer::intValue).toArray())
+                .toArray(int[][]::new);
         detectedAtMs = new long[lands.length];
-        resolvedAtMs = new long[lands.length][TRIAL_COUNT];
+        resolvedAtMs = new long[lands.length];
     }
 
-    /** Returns the estimate, or null if {@code model} knows no build duration or no build can run. */
-    public static @Nullable LandEstimate estimateLandTime(DependencySnapshot snapshot, TimingModel model, long nowMs) {
+    /**
+     * Returns an estimate for each node of {@code snapshot}, which must have at least one. Returns none if {@code model} knows
+     * no build duration or no build can run.
+     */
+    public static List<LandEstimate> estimateLandTimes(
+            DependencySnapshot snapshot, double[] landProbabilities, TimingModel model, long nowMs) {
         return model.durations.getCount() == 0 || snapshot.slotCount() == 0
-                ? null
-                : new LandEstimator(snapshot, model, nowMs).runTrials();
+                ? List.of()
+                : new LandEstimator(snapshot, landProbabilities, model, nowMs).runTrials();
     }
 
-    private LandEstimate runTrials() {
-        for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+    public static boolean isLikely(double probability) {
+        return probability >= 0.5;
+    }
+
+    private List<LandEstimate> runTrials() {
+        long[][] landTimesMs = new long[lands.length][trialCount];
+        long[][] resolveTimesMs = new long[lands.length][trialCount];
+        for (int trial = 0; trial < trialCount; trial++) {
             for (int index = 0; index < lands.length; index++) {
                 Node node = snapshot.nodes().get(index);
-                lands[index] = index == lands.length - 1 || random.nextDouble() < node.landProbability();
-                resolvedAtMs[index][trial] =
-                        lands[index] ? sampleLanding(node, index, trial) : sampleFailure(node, index);
+                landTimesMs[index][trial] = sampleLanding(node, index);
+                lands[index] = random.nextDouble() < landProbabilities[index];
+                resolvedAtMs[index] = lands[index] ? landTimesMs[index][trial] : sampleFailure(node, index);
+                resolveTimesMs[index][trial] = resolvedAtMs[index];
             }
         }
-        Arrays.stream(resolvedAtMs).forEach(Arrays::sort);
-        long[] headTimesMs = resolvedAtMs[lands.length - 1];
-        return new LandEstimate(
-                headTimesMs[TRIAL_COUNT / 10],
-                headTimesMs[TRIAL_COUNT / 2],
-                headTimesMs[TRIAL_COUNT * 9 / 10],
-                Arrays.stream(resolvedAtMs)
-                        .map(timesMs -> timesMs[TRIAL_COUNT / 2])
-                        .toList());
+        return IntStream.range(0, lands.length)
+                .mapToObj(index -> summarizeTrials(landTimesMs[index], resolveTimesMs[index]))
+                .toList();
     }
 
-    private long sampleLanding(Node node, int index, int trial) {
+    private LandEstimate summarizeTrials(long[] landTimesMs, long[] resolveTimesMs) {
+        Arrays.sort(landTimesMs);
+        Arrays.sort(resolveTimesMs);
+        return new LandEstimate(
+                landTimesMs[trialCount / 10],
+                landTimesMs[trialCount / 2],
+                landTimesMs[trialCount * 9 / 10],
+                resolveTimesMs[trialCount / 2]);
+    }
+
+    private long sampleLanding(Node node, int index) {
         long unblockedAtMs = nowMs;
         long pathKnownAtMs = nowMs;
         List<Integer> failedDependencies = new ArrayList<>();
-        for (int dependency : node.dependencies()) {
-            unblockedAtMs = Math.max(unblockedAtMs, resolvedAtMs[dependency][trial]);
-            if (!lands[dependency]) {
+        for (int dependency : dependencies[index]) {
+            unblockedAtMs = Math.max(unblockedAtMs, resolvedAtMs[dependency]);
+            if (!lands[dependency] && !node.paths().isEmpty()) {
                 failedDependencies.add(dependency);
             }
-            if (lands[dependency] != snapshot.nodes().get(dependency).isLikelyToLand()) {
+            if (lands[dependency] != isLikely(landProbabilities[dependency])) {
                 pathKnownAtMs = Math.max(pathKnownAtMs, detectedAtMs[dependency]);
             }
         }
@@ -95,7 +122,7 @@ public final class LandEstimator {
 
     private long sampleFailure(Node node, int index) {
         long failedAtMs = nowMs;
-        if (!node.hasFailedBuild() || node.isLikelyToLand()) {
+        if (!node.hasFailedBuild() || isLikely(landProbabilities[index])) {
             long startMs = node.paths().isEmpty()
                     ? getFundingTimeMs(node)
                     : node.paths().get(0).fundedAtMs();

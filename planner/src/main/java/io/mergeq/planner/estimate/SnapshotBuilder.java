@@ -6,11 +6,12 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.core.VerdictRules;
 import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.planner.Planner;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -20,78 +21,76 @@ import java.util.stream.Stream;
 
 /** Builds one {@link DependencySnapshot} with a bounded breadth-first search and one pass over the queue. */
 final class SnapshotBuilder {
+    /** For each head. */
     static final int MAX_NODES = 400;
+
     private static final int MAX_HEAD_DEPENDENCIES = 200;
     private static final int MAX_DEPENDENCIES = 32;
+    private static final int MAX_TOTAL_HEAD_DEPENDENCIES = 40_000;
     private static final int MAX_PATHS = 16;
 
     private final QueueView queue;
-    private final Planner planner;
-    private final Map<PendingChange, List<PendingChange>> selectedDependencies = new HashMap<>();
-    private final Map<PendingChange, Integer> indexes = new HashMap<>();
-    private boolean truncated;
+    private final Map<PendingChange, Selection> selections = new HashMap<>();
+    private final Map<ChangeId, Integer> indexes = new HashMap<>();
+    private final List<Node> nodes = new ArrayList<>();
 
-    SnapshotBuilder(QueueView queue, Planner planner) {
+    /** The latest dependencies of a change, which tend to resolve last. */
+    private record Selection(List<PendingChange> dependencies, boolean truncated) {}
+
+    SnapshotBuilder(QueueView queue) {
         this.queue = queue;
-        this.planner = planner;
     }
 
-    DependencySnapshot buildSnapshot(PendingChange head) {
-        selectChanges(head);
+    DependencySnapshot buildSnapshot(List<PendingChange> heads) {
+        selectChanges(heads);
         SlotLedger ledger = queue.getLedger();
-        List<Node> nodes = new ArrayList<>();
         int backlogCount = -ledger.getFreeSlotCount();
         for (PendingChange change : queue.getPendingChanges()) {
-            boolean selected = selectedDependencies.containsKey(change);
-            if (selected) {
-                indexes.put(change, nodes.size());
-                nodes.add(createNode(change, Math.max(0, backlogCount)));
-            }
-            if (change == head) {
+            if (nodes.size() == selections.size()) {
                 break;
             }
-            // An urgent change and its dependencies are funded before the others.
-            if ((selected || !head.isUrgent())
-                    && change.getRunningBuilds().isEmpty()
-                    && VerdictRules.findEligiblePass(change) == null) {
+            Selection selection = selections.get(change);
+            if (selection != null) {
+                indexes.put(change.getId(), nodes.size());
+                nodes.add(createNode(change, selection, Math.max(0, backlogCount)));
+            }
+            if (change.getRunningBuilds().isEmpty() && VerdictRules.findEligiblePass(change) == null) {
                 backlogCount++;
             }
         }
         int slotCount = Math.min(ledger.getBudget(), ledger.getChargedBuilds().size() + ledger.getFreeSlotCount());
-        return new DependencySnapshot(List.copyOf(nodes), slotCount, truncated);
+        return new DependencySnapshot(List.copyOf(nodes), Collections.unmodifiableMap(indexes), slotCount);
     }
 
-    private void selectChanges(PendingChange head) {
+    private void selectChanges(List<PendingChange> heads) {
         Deque<List<PendingChange>> frontier = new ArrayDeque<>();
-        frontier.add(selectChange(head, MAX_HEAD_DEPENDENCIES));
+        for (PendingChange head : heads) {
+            int limit = Math.min(MAX_HEAD_DEPENDENCIES, MAX_TOTAL_HEAD_DEPENDENCIES / heads.size());
+            frontier.add(selectChange(head, Math.max(MAX_DEPENDENCIES, limit)));
+        }
         while (!frontier.isEmpty()) {
             for (PendingChange dependency : frontier.remove()) {
-                if (selectedDependencies.containsKey(dependency)) {
-                    continue;
-                }
-                if (selectedDependencies.size() == MAX_NODES) {
-                    truncated = true;
+                if (selections.size() == MAX_NODES * heads.size()) {
                     return;
                 }
-                frontier.add(selectChange(dependency, MAX_DEPENDENCIES));
+                if (!selections.containsKey(dependency)) {
+                    frontier.add(selectChange(dependency, MAX_DEPENDENCIES));
+                }
             }
         }
     }
 
-    /** Selects {@code change}, and returns its latest {@code limit} dependencies, which tend to resolve last. */
+    /** Selects {@code change}, and returns its latest {@code limit} dependencies. */
     private List<PendingChange> selectChange(PendingChange change, int limit) {
-        List<PendingChange> dependencies = change.getDependencies();
-        truncated |= dependencies.size() > limit;
-        List<PendingChange> latest =
-                dependencies.subList(Math.max(0, dependencies.size() - limit), dependencies.size());
-        selectedDependencies.put(change, latest);
-        return latest;
+        List<PendingChange> nearest = change.listNearestDependencies(limit + 1);
+        boolean truncated = nearest.size() > limit;
+        List<PendingChange> dependencies = nearest.subList(truncated ? 1 : 0, nearest.size());
+        selections.put(change, new Selection(dependencies, truncated));
+        return dependencies;
     }
 
-    private Node createNode(PendingChange change, int backlogCount) {
-        List<PendingChange> dependencies = Objects.requireNonNull(selectedDependencies.get(change)).stream()
-                .filter(indexes::containsKey)
-                .toList();
+    private Node createNode(PendingChange change, Selection selection, int backlogCount) {
+        List<PendingChange> dependencies = selection.dependencies();
         List<Build> builds = new ArrayList<>();
         Long durationMs = null;
         boolean hasFailedBuild = false;
@@ -114,18 +113,17 @@ final class SnapshotBuilder {
                         build.getRecord().result() == BuildResult.PASSED,
                         getIndexes(dependencies.stream().filter(dependency -> !build.includesDependency(dependency)))))
                 .toList();
+        List<Integer> dependencyIndexes = getIndexes(dependencies.stream());
+        boolean truncated = selection.truncated()
+                || dependencyIndexes.size() < dependencies.size()
+                || dependencyIndexes.stream().anyMatch(index -> nodes.get(index).truncated());
         return new Node(
-                change.getSpec(),
-                planner.getLandProbability(change),
-                getIndexes(dependencies.stream()),
-                paths,
-                backlogCount,
-                durationMs,
-                hasFailedBuild);
+                change.getSpec(), dependencyIndexes, paths, backlogCount, durationMs, hasFailedBuild, truncated);
     }
 
     private List<Integer> getIndexes(Stream<PendingChange> changes) {
-        return changes.map(change -> Objects.requireNonNull(indexes.get(change)))
+        return changes.map(change -> indexes.get(change.getId()))
+                .filter(Objects::nonNull)
                 .toList();
     }
 }

@@ -10,18 +10,20 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.planner.Policy;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LandEstimatorTest {
     private static final long NOW_MS = 400;
     private static final int SLOT_COUNT = 10;
+    private static final String FAILING_ID = "failing";
 
     /** Builds take 1,000 ms. */
     private static final TimingModel MODEL = new TimingModel(List.of(new OutcomeSample(true, 1, 1_000L, 0)));
@@ -31,25 +33,27 @@ class LandEstimatorTest {
 
     @Test
     void runningBuildNeedsOnlyItsRemainingTime() {
-        assertThat(estimateLandTimeMs(MODEL, createNode(1, List.of(), 0, RUNNING)))
+        assertThat(estimateLandTimeMs(MODEL, createNode("sound", List.of(), 0, RUNNING)))
                 .isEqualTo(1_000);
     }
 
     @Test
     void passedChangeWaitsForADependencyBehindTheBacklog() {
         assertThat(estimateLandTimeMs(
-                        MODEL, createNode(1, List.of(), 3 * SLOT_COUNT), createNode(1, List.of(0), 0, PASSED)))
+                        MODEL,
+                        createNode("sound", List.of(), 3 * SLOT_COUNT),
+                        createNode("sound", List.of(0), 0, PASSED)))
                 .isEqualTo(NOW_MS + 4_000);
     }
 
     @Test
     void failingDependencyCostsANewBuildUnlessARunningOneOmitsIt() {
-        Node failing = createNode(0, List.of(), 0, RUNNING);
+        Node failing = createNode(FAILING_ID, List.of(), 0, RUNNING);
 
-        assertThat(estimateLandTimeMs(MODEL, failing, createNode(1, List.of(0), 0, RUNNING)))
+        assertThat(estimateLandTimeMs(MODEL, failing, createNode("sound", List.of(0), 0, RUNNING)))
                 .isEqualTo(NOW_MS + 1_000);
         assertThat(estimateLandTimeMs(
-                        MODEL, failing, createNode(1, List.of(0), 0, new PathBuild(0, false, List.of(0)))))
+                        MODEL, failing, createNode("sound", List.of(0), 0, new PathBuild(0, false, List.of(0)))))
                 .isEqualTo(1_000);
     }
 
@@ -59,7 +63,7 @@ class LandEstimatorTest {
                 Collections.nCopies(3 * TimingModel.SAMPLE_COUNT, new OutcomeSample(true, 1, 1_000L, 0)));
         samples.addAll(Collections.nCopies(TimingModel.SAMPLE_COUNT, new OutcomeSample(true, 1, 5_000L, 0)));
 
-        assertThat(estimateLandTimeMs(new TimingModel(samples), createNode(1, List.of(), 0)))
+        assertThat(estimateLandTimeMs(new TimingModel(samples), createNode("sound", List.of(), 0)))
                 .isEqualTo(NOW_MS + 5_000);
     }
 
@@ -75,28 +79,30 @@ class LandEstimatorTest {
         }
         QueueView queue = machine.getView();
 
-        DependencySnapshot snapshot = DependencySnapshot.captureChange(
-                queue,
-                Policy.SINGLE_PATH.createPlanner(queue, List.of()),
-                Objects.requireNonNull(queue.findPendingChange(new ChangeId("c599"))));
+        DependencySnapshot snapshot = DependencySnapshot.captureChanges(
+                queue, List.of(Objects.requireNonNull(queue.findPendingChange(new ChangeId("c599")))));
 
         assertThat(snapshot.nodes()).hasSize(SnapshotBuilder.MAX_NODES);
-        assertThat(snapshot.truncated()).isTrue();
-        assertThat(snapshot.getHead().backlogCount()).isEqualTo(599);
+        Node head = snapshot.nodes().get(SnapshotBuilder.MAX_NODES - 1);
+        assertThat(head.truncated()).isTrue();
+        assertThat(head.backlogCount()).isEqualTo(599);
     }
 
     private static ChangeSpec createSpec(String id) {
         return new ChangeSpec(new ChangeId(id), "author", "", List.of("x"), 1, null);
     }
 
-    private static Node createNode(
-            double landProbability, List<Integer> dependencies, int backlogCount, PathBuild... paths) {
-        return new Node(createSpec("change"), landProbability, dependencies, List.of(paths), backlogCount, null, false);
+    private static Node createNode(String id, List<Integer> dependencies, int backlogCount, PathBuild... paths) {
+        return new Node(createSpec(id), dependencies, List.of(paths), backlogCount, null, false, false);
     }
 
     private static long estimateLandTimeMs(TimingModel model, Node... nodes) {
-        return Objects.requireNonNull(LandEstimator.estimateLandTime(
-                        new DependencySnapshot(List.of(nodes), SLOT_COUNT, false), model, NOW_MS))
+        double[] probabilities = Stream.of(nodes)
+                .mapToDouble(node -> node.spec().id().value().equals(FAILING_ID) ? 0 : 1)
+                .toArray();
+        return LandEstimator.estimateLandTimes(
+                        new DependencySnapshot(List.of(nodes), Map.of(), SLOT_COUNT), probabilities, model, NOW_MS)
+                .get(nodes.length - 1)
                 .medianAtMs();
     }
 }

@@ -1,10 +1,10 @@
-package io.mergeq.coordinator.planning;
+package io.mergeq.coordinator.storage;
 
-import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
@@ -19,21 +19,25 @@ import org.jspecify.annotations.Nullable;
  * A state machine that trails the store's. It shares the store's history, of which it sees only the changes that are
  * final in its own state.
  */
-final class QueueCopy {
+public final class QueueCopy {
     private final HistoryReader history;
     private final ChangeHistory visibleHistory = new VisibleHistory();
     private QueueStateMachine stateMachine = new QueueStateMachine(visibleHistory, RulesVersion.V1);
     private boolean restoring;
 
-    QueueCopy(HistoryReader history) {
+    public QueueCopy(HistoryReader history) {
         this.history = history;
     }
 
-    QueueView getView() {
+    public QueueView getView() {
         return stateMachine.getView();
     }
 
-    List<ChangeOutcome> getRecentOutcomes(int count) {
+    public SubmissionView getSubmissionView() {
+        return stateMachine;
+    }
+
+    public List<ChangeOutcome> getRecentOutcomes(int count) {
         return history.getRecentOutcomes(count).stream()
                 .filter(this::isFinalInCopy)
                 .toList();

@@ -1,4 +1,4 @@
-package io.mergeq.coordinator.http;
+package io.mergeq.coordinator.reporting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +7,9 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +22,11 @@ class ChangeMapperTest {
         ChangeOutcome outcome =
                 new ChangeOutcome(spec, 0, 0, 1, new Verdict.Landed(BuildId.UNKNOWN, 0, "abc"), List.of());
 
-        VerdictDetail verdict = ChangeMapper.toDetail(outcome, Set.of(), new InMemoryChangeHistory())
+        VerdictDetail verdict = ChangeMapper.COMPLETE
+                .toDetail(
+                        new FinalChange(outcome, new Payload("test", "", List.of()), "user", ""),
+                        Set.of(),
+                        new InMemoryChangeHistory())
                 .verdict();
 
         assertThat(verdict.build()).isNull();

@@ -1,6 +1,6 @@
-package io.mergeq.coordinator.http;
+package io.mergeq.coordinator.reporting;
 
-import com.google.common.collect.Lists;
+import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
@@ -8,6 +8,7 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.PendingChange;
+import io.mergeq.core.SubmissionView;
 import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRecord;
@@ -16,17 +17,22 @@ import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.submission.AcceptedBranch;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the state machine's changes to response bodies. None of its inputs can reach a payload. */
-final class ChangeMapper {
-    private ChangeMapper() {}
+/** Converts changes to response bodies, whose lists of other changes have at most {@code maxListLength} elements. */
+public record ChangeMapper(int maxListLength) {
+    public static final ChangeMapper COMPLETE = new ChangeMapper(Integer.MAX_VALUE);
 
-    static ChangeSummary toSummary(PendingChange change) {
+    public static ChangeSummary toSummary(PendingChange change) {
         ChangeSpec spec = change.getSpec();
         return new ChangeSummary(
                 spec.id().value(),
@@ -43,7 +49,7 @@ final class ChangeMapper {
                 change.getRunningBuilds().size());
     }
 
-    static ChangeSummary toSummary(FinalChangeSummary change) {
+    public static ChangeSummary toSummary(FinalChangeSummary change) {
         return new ChangeSummary(
                 change.id().value(),
                 ChangeState.of(change.state()),
@@ -59,28 +65,17 @@ final class ChangeMapper {
                 0);
     }
 
-    static ChangeDetail toDetail(PendingChange change, SequenceIndex index) {
-        ChangeSpec spec = change.getSpec();
-        return new ChangeDetail(
-                spec.id().value(),
-                ChangeState.PENDING,
-                change.getHoldReason(),
-                change.getSequence(),
-                change.isUrgent(),
-                spec.author(),
-                spec.title(),
-                spec.targets(),
-                spec.linesChanged(),
-                formatId(spec.parent()),
-                null,
-                change.getAcceptedAtMs(),
-                null,
-                change.getDependencies().stream()
-                        .map(dependency -> dependency.getId().value())
-                        .toList(),
-                change.getBuildRecords().stream()
-                        .map(build -> toBuildDetail(build, build.state(), index))
-                        .toList(),
+    ChangeDetail toDetail(PendingChange change, SequenceIndex index, SubmissionView submissions) {
+        Submission submission = Objects.requireNonNull(submissions.findSubmission(change.getId()));
+        List<BuildDetail> builds = change.getBuildRecords().stream()
+                .map(build -> toBuildDetail(build, build.state(), index))
+                .toList();
+        return toDetail(
+                toSummary(change),
+                change.getSpec(),
+                submission,
+                formatIds(change.listNearestDependencies(maxListLength)),
+                builds,
                 null);
     }
 
@@ -88,46 +83,72 @@ final class ChangeMapper {
      * The history stores the builds as they were at the verdict. One that was cancelling then has finished, with a
      * result that is not stored, unless it is in {@code chargedBuilds}.
      */
-    static ChangeDetail toDetail(ChangeOutcome outcome, Set<BuildId> chargedBuilds, SequenceIndex index) {
-        ChangeSpec spec = outcome.spec();
+    ChangeDetail toDetail(FinalChange change, Set<BuildId> chargedBuilds, SequenceIndex index) {
+        ChangeOutcome outcome = change.outcome();
+        List<BuildDetail> builds = outcome.builds().stream()
+                .map(build -> toBuildDetail(
+                        build, chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED, index))
+                .toList();
+        ChangeSummary summary = toSummary(FinalChangeSummary.fromOutcome(outcome, FinalChangeSummary.UNKNOWN_INDEX));
+        return toDetail(
+                summary, outcome.spec(), change.toSubmission(), List.of(), builds, toVerdictDetail(outcome.verdict()));
+    }
+
+    /** Returns null for a simulated change, whose payload no response may reveal. */
+    static @Nullable BranchDetail findBranch(Submission submission) {
+        if (!submission.payload().type().startsWith("git/")) {
+            return null;
+        }
+        AcceptedBranch branch = AcceptedBranch.fromSubmission(submission);
+        PullRequestOrigin pullRequest = branch.analysis().pullRequest();
+        return new BranchDetail(
+                branch.change().branch(),
+                branch.change().commit(),
+                branch.analysis().allTargetsReason(),
+                pullRequest == null ? null : pullRequest.url());
+    }
+
+    private static ChangeDetail toDetail(
+            ChangeSummary summary,
+            ChangeSpec spec,
+            Submission submission,
+            List<String> dependencies,
+            List<BuildDetail> builds,
+            @Nullable VerdictDetail verdict) {
         return new ChangeDetail(
-                spec.id().value(),
-                ChangeState.of(outcome.verdict().state()),
-                null,
-                outcome.sequence(),
-                false,
+                summary.id(),
+                summary.state(),
+                summary.holdReason(),
+                summary.sequence(),
+                summary.urgent(),
                 spec.author(),
+                submission.submitter(),
                 spec.title(),
                 spec.targets(),
                 spec.linesChanged(),
                 formatId(spec.parent()),
-                null,
-                outcome.acceptedAtMs(),
-                outcome.resolvedAtMs(),
-                List.of(),
-                outcome.builds().stream()
-                        .map(build -> toBuildDetail(
-                                build,
-                                chargedBuilds.contains(build.spec().id()) ? build.state() : BuildState.FINISHED,
-                                index))
-                        .toList(),
-                toVerdictDetail(outcome.verdict()));
+                findBranch(submission),
+                summary.acceptedAtMs(),
+                summary.resolvedAtMs(),
+                summary.dependencyCount(),
+                dependencies,
+                builds,
+                verdict);
     }
 
-    private static BuildDetail toBuildDetail(BuildRecord build, BuildState state, SequenceIndex index) {
+    private BuildDetail toBuildDetail(BuildRecord build, BuildState state, SequenceIndex index) {
         BuildSpec spec = build.spec();
         BuildCompletion completion = build.completion();
         return new BuildDetail(
                 spec.id().toString(),
                 spec.kind(),
                 state,
-                spec.assumesLanded().listIds(index).stream()
-                        .map(ChangeId::value)
-                        .toList(),
-                spec.assumesNotLanded().listIds(index).stream()
-                        .map(ChangeId::value)
-                        .toList(),
+                spec.assumesLanded().size(),
+                formatIds(spec.assumesLanded().listFirstIds(index, maxListLength)),
+                spec.assumesNotLanded().size(),
+                formatIds(spec.assumesNotLanded().listFirstIds(index, maxListLength)),
                 spec.workerName(),
+                build.jobUrl(),
                 spec.fundedAtMs(),
                 completion == null ? null : completion.finishedAtMs(),
                 build.result(),
@@ -158,15 +179,17 @@ final class ChangeMapper {
                     failed.reason(),
                     failed.target(),
                     formatId(failed.conflictsWith()),
-                    failed.conflictCandidates().isEmpty()
-                            ? null
-                            : Lists.transform(failed.conflictCandidates(), ChangeId::value),
+                    failed.conflictCandidates().isEmpty() ? null : formatIds(failed.conflictCandidates()),
                     null);
         }
         String actor = ((Verdict.Cancelled) verdict).actor();
         ChangeId successor = ((Verdict.Cancelled) verdict).supersededBy();
         String message = successor == null ? "requested by " + actor : "superseded by " + successor;
         return new VerdictDetail(message, null, null, null, null, null, null, null, actor);
+    }
+
+    private static List<String> formatIds(List<?> ids) {
+        return ids.stream().map(Object::toString).toList();
     }
 
     private static @Nullable String formatId(@Nullable Object id) {

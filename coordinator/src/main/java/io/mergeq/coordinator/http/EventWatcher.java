@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import java.util.Set;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -11,15 +13,17 @@ import io.mergeq.core.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the event log on one thread for all long polls, so that an event wakes only those of its own change. */
-final class VerdictWatcher implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(VerdictWatcher.class);
+/** Follows the event log on one thread for all long polls and streams, so that their number is no load on the state thread. */
+final class EventWatcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EventWatcher.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
     private static final long RETRY_DELAY_MS = 1_000;
     private static final int BATCH_SIZE = 1_000;
@@ -27,14 +31,17 @@ final class VerdictWatcher implements AutoCloseable {
     private final QueueService service;
     private final SetMultimap<ChangeId, CompletableFuture<Void>> waiters =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
-    private final Thread thread = new Thread(this::followEvents, "verdict-watcher");
+    private final Set<EventWaiter> eventWaiters = ConcurrentHashMap.newKeySet();
+    private final Thread thread = new Thread(this::followEvents, "event-watcher");
 
-    private VerdictWatcher(QueueService service) {
+    private record EventWaiter(long cursor, CompletableFuture<Void> future) {}
+
+private EventWatcher(QueueService service) {
         this.service = service;
     }
 
-    static VerdictWatcher start(QueueService service) {
-        VerdictWatcher watcher = new VerdictWatcher(service);
+    static EventWatcher start(QueueService service) {
+        EventWatcher watcher = new EventWatcher(service);
         watcher.thread.setDaemon(true);
         watcher.thread.start();
         return watcher;
@@ -50,6 +57,14 @@ final class VerdictWatcher implements AutoCloseable {
             waiter.complete(null);
         }
         return result;
+    }
+
+    /** Completes normally when this node has an event after {@code cursor}, or after {@code timeout}. */
+    CompletableFuture<Void> awaitEventAfter(long cursor, Duration timeout) {
+        EventWaiter waiter = new EventWaiter(cursor, new CompletableFuture<>());
+eventWaiters.add(waiter);
+if (service.getHistory().getLastEventSequence() > cursor) { waiter.future().complete(null); }
+return waiter.future().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS).whenComplete((unused, failure) -> eventWaiters.remove(waiter));
     }
 
     @Override
@@ -77,9 +92,10 @@ final class VerdictWatcher implements AutoCloseable {
         }
     }
 
-    /** Completes the waiters of the changes resolved after {@code cursor}, and returns the next cursor. */
+    /** Completes the waiters that the events after {@code cursor} satisfy, and returns the next cursor. */
     private long notifyWaiters(long cursor) throws CursorExpiredException {
         long lastSequence = service.getHistory().getLastEventSequence();
+        eventWaiters.stream().filter(waiter -> waiter.cursor() < lastSequence).forEach(waiter -> waiter.future().complete(null));
         if (waiters.isEmpty()) {
             return lastSequence;
         }

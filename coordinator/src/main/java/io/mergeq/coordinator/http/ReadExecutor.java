@@ -1,0 +1,130 @@
+package io.mergeq.coordinator.http;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.javalin.http.Context;
+import io.mergeq.api.ApiException;
+import io.mergeq.api.ApiLimits;
+import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.QueueService;
+import io.mergeq.core.QueueView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs reads so that no number of them delays a write. They share quorum confirmations, hold no thread while they wait,
+ * and compute on a quarter of the cores.
+ */
+final class ReadExecutor implements AutoCloseable {
+    private static final int THREAD_COUNT = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+    /** The client of a read that has waited longer has probably given up. */
+    private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
+    /** A larger response may not fit the socket's buffer, so that its write blocks on a slow client. */
+    private static final int MAX_SMALL_RESPONSE_BYTES = 32 << 10;
+
+    private final ExecutorService readThreads =
+            Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "http-read"));
+    private final ExecutorService largeResponseThreads = new ThreadPoolExecutor(
+            0,
+            ApiLimits.MAX_REQUESTS_IN_FLIGHT,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            task -> new Thread(task, "http-large-response"),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+    private final List<BatchedRead<?, ?>> batchedReads = new ArrayList<>();
+    private final Supplier<CompletableFuture<Long>> barrier;
+    private final RequestLimit reads = new RequestLimit(ApiLimits.MAX_READS_IN_FLIGHT, "reads");
+    private final RequestLimit longPolls = new RequestLimit(ApiLimits.MAX_LONG_POLLS, "long polls");
+
+    ReadExecutor(QueueService service) {
+        barrier = shareRead(
+                "barrier", () -> service.readState(QueueView::getTimeMs).join());
+    }
+
+    /** Returns a function that reads one key in a {@link BatchedRead}. Call it only before the server starts. */
+    <K, V> Function<K, CompletableFuture<Optional<V>>> batchReads(String name, Function<Set<K>, Map<K, V>> loader) {
+        return startBatchedRead(name, loader.andThen(values -> key -> Optional.ofNullable(values.get(key))));
+    }
+
+    /** Like {@link #batchReads}, for a read without a key. */
+    <V> Supplier<CompletableFuture<V>> shareRead(String name, Supplier<V> loader) {
+        Function<String, CompletableFuture<V>> reader = startBatchedRead(name, keys -> {
+            V value = loader.get();
+            return key -> value;
+        });
+        return () -> reader.apply(name);
+    }
+
+    /** Runs {@code read} once the history and the read copy hold every command that was committed before this call. */
+    <T> CompletableFuture<T> runLinearizableRead(Supplier<T> read) {
+        return barrier.get().thenCompose(unused -> runLocalRead(read));
+    }
+
+    <T> CompletableFuture<T> runLocalRead(Supplier<T> read) {
+        long deadlineNanos = System.nanoTime() + MAX_QUEUE_TIME.toNanos();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (System.nanoTime() - deadlineNanos > 0) {
+                        throw new ApiException(
+                                ErrorCode.OVERLOADED,
+                                "the read waited for more than " + MAX_QUEUE_TIME.toMillis() + " ms behind others");
+                    }
+                    return read.get();
+                },
+                readThreads);
+    }
+
+    /** Responds with the result of {@code read}: a body, a {@link LongPoll}, or a future of either. */
+    CompletableFuture<Void> serveRead(Context context, Supplier<Object> read) {
+        return reads.runWithPermit(() -> runLinearizableRead(read)
+                .thenCompose(this::resolveBody)
+                .thenCompose(body -> runLocalRead(() -> Responses.encodeJson(body)))
+                .thenCompose(json -> CompletableFuture.runAsync(
+                        () -> Responses.writeEncodedJson(context, json),
+                        json.length > MAX_SMALL_RESPONSE_BYTES
+                                ? largeResponseThreads
+                                : MoreExecutors.directExecutor())));
+    }
+
+    int countLongPolls() {
+        return longPolls.countRequests();
+    }
+
+    @Override
+    public void close() {
+        batchedReads.forEach(BatchedRead::close);
+        readThreads.shutdownNow();
+        largeResponseThreads.shutdownNow();
+    }
+
+    private <K, V> Function<K, CompletableFuture<V>> startBatchedRead(
+            String name, Function<Set<K>, Function<K, V>> loader) {
+        BatchedRead<K, V> read = new BatchedRead<>("http-" + name, loader);
+        batchedReads.add(read);
+        return read::readValue;
+    }
+
+    private CompletableFuture<Object> resolveBody(Object result) {
+        if (result instanceof LongPoll poll) {
+            return longPolls
+                    .runWithPermit(poll.trigger())
+                    .thenCompose(unused -> runLinearizableRead(poll.response()))
+                    .thenCompose(this::resolveBody);
+        }
+        return result instanceof CompletableFuture<?> future
+                ? future.thenCompose(this::resolveBody)
+                : CompletableFuture.completedFuture(result);
+    }
+}

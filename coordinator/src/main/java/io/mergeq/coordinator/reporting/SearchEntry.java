@@ -1,0 +1,48 @@
+package io.mergeq.coordinator.reporting;
+
+import io.mergeq.api.BranchDetail;
+import io.mergeq.api.ChangeState;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.Submission;
+import java.util.List;
+
+/**
+ * What a search reads of one change.
+ *
+ * @param texts the id, title, author, submitter and branch
+ * @param hasMoreTargets whether the change is final, and only the history holds all of its targets
+ */
+record SearchEntry(
+        ChangeId id,
+        long sequence,
+        ChangeState state,
+        List<String> texts,
+        List<String> targets,
+        boolean hasMoreTargets) {
+    static SearchEntry of(FinalChange change) {
+        return of(
+                change.toSubmission(),
+                change.outcome().sequence(),
+                ChangeState.of(change.outcome().verdict().state()));
+    }
+
+    static SearchEntry of(Submission submission, long sequence, ChangeState state) {
+        ChangeSpec spec = submission.spec();
+        BranchDetail branch = ChangeMapper.findBranch(submission);
+        boolean hasMoreTargets = state.isFinal() && spec.targets().size() > OutcomeDigest.MAX_TARGETS;
+        return new SearchEntry(
+                spec.id(),
+                sequence,
+                state,
+                List.of(
+                        spec.id().value(),
+                        spec.title(),
+                        spec.author(),
+                        submission.submitter(),
+                        branch == null ? "" : branch.ref()),
+                hasMoreTargets ? List.copyOf(spec.targets().subList(0, OutcomeDigest.MAX_TARGETS)) : spec.targets(),
+                hasMoreTargets);
+    }
+}
