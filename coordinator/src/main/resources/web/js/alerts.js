@@ -1,25 +1,41 @@
-// Banners for the conditions that stop the whole queue.
+// Banners for the conditions that stop or slow the whole queue.
 
 import { createBanner } from "./components.js";
-import { createLogButton } from "./dialogs.js";
-import { formatDateTime } from "./format.js";
+import { createLogButton } from "./build-log.js";
+import { formatCount, formatDateTime } from "./format.js";
 
-export function createQueueAlerts({ landing_pause: pause, mainline, budget, worker_count }) {
+function describeCapacityShortage({ budget, worker_slot_count, usable_slot_count }) {
+  if (worker_slot_count === 0) {
+    return "No worker is connected, so no build can start.";
+  }
+  return usable_slot_count === 0
+    ? "Every worker is drained, suspected or quarantined, so no build can start."
+    : `The workers that accept builds have only ${formatCount(usable_slot_count)} slots for a budget of ${formatCount(budget)}.`;
+}
+
+export function createQueueAlerts(queue) {
+  const { landing_pause: pause, mainline, outage, budget, usable_slot_count } = queue;
   const breakage = mainline?.breakage;
   return [
     pause &&
       createBanner(
         "warning",
-        `${pause.actor} paused landing on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
+        `${pause.actor} paused landing${pause.allow_urgent ? ", except for urgent changes," : ""} on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
       ),
     breakage &&
       createBanner(
         "failed",
-        `The mainline is broken at ${breakage.commit.slice(0, 12)}. Submit or push a fix. `,
-        createLogButton(breakage.build),
+        `The mainline is broken${breakage.commit ? ` at ${breakage.commit.slice(0, 12)}` : ""}. Submit or push a fix. `,
+        mainline.commit && createLogButton(breakage.build),
+      ),
+    outage &&
+      createBanner(
+        "failed",
+        `Every build has failed since ${formatDateTime(outage.since_ms)}, even without any change. No change is failed for this. `,
+        mainline?.commit && createLogButton(outage.build),
       ),
     mainline?.remote_error && createBanner("failed", `The git remote fails: ${mainline.remote_error}`),
-    worker_count === 0 && createBanner("warning", "No worker is connected, so no build can start."),
+    usable_slot_count < Math.max(1, budget) && createBanner("warning", describeCapacityShortage(queue)),
     budget === 0 && createBanner("warning", "The budget is 0, so no build can start."),
   ];
 }

@@ -1,11 +1,10 @@
-// Requests to the coordinator that served the page, and the user's token.
+// Requests to the coordinator that served the page.
 
-const TOKEN_KEY = "mergeq.token";
+import { getSessionToken } from "./session.js";
+
 const REQUEST_TIMEOUT_MS = 8000;
-
-export const getToken = () => localStorage.getItem(TOKEN_KEY);
-export const storeToken = (token) => localStorage.setItem(TOKEN_KEY, token);
-export const removeToken = () => localStorage.removeItem(TOKEN_KEY);
+/** Any other text is not a token, and may not be a valid header value. */
+const TOKEN_SYNTAX = /^[!-~]{1,2048}$/;
 
 /** A failed request. `code` is the API's error code, or "unreachable". */
 export class ApiError extends Error {
@@ -13,33 +12,39 @@ export class ApiError extends Error {
     super(message);
     this.code = code;
   }
+
+  /** Whether the request may have taken effect. */
+  get isIndeterminate() {
+    return ["unreachable", "unavailable", "internal"].includes(this.code);
+  }
 }
 
-async function sendRequest(path, parameters, options) {
-  let response, body;
+/** Sends a GET request, or a POST request if there is a `body`. Without `token`, the request is anonymous. */
+export async function sendRequest(path, { parameters, body, token = null } = {}) {
+  if (token !== null && !TOKEN_SYNTAX.test(token)) {
+    throw new ApiError({ code: "unauthenticated", message: "the token belongs to no user of this cluster" });
+  }
+  let response, responseBody;
   try {
-    response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
-      ...options,
-      headers: { Authorization: `Bearer ${encodeURI(getToken())}` },
+    response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+      ...(body && { method: "POST", body: JSON.stringify(body) }),
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
-    body = await response.json();
+    responseBody = await response.json();
   } catch {
-    throw new ApiError({ code: "unreachable", message: `The coordinator at ${location.host} is unreachable` });
+    throw new ApiError({ code: "unreachable", message: `the coordinator at ${location.host} is unreachable` });
   }
   if (!response.ok) {
-    throw new ApiError(body);
+    throw new ApiError(responseBody);
   }
-  return body;
+  return responseBody;
 }
 
-export const getJson = (path, parameters = {}) => sendRequest(path, parameters, {});
+export const getJson = (path, parameters) => sendRequest(`v1/${path}`, { parameters, token: getSessionToken() });
 
 export const postJson = (path, body = {}, parameters = {}) =>
-  sendRequest(path, parameters, { method: "POST", body: JSON.stringify(body) });
+  sendRequest(`v1/${path}`, { parameters, body, token: getSessionToken() });
 
-/** Applies a control with the current control_version, so that a delayed request cannot undo a later one. */
-export async function postControl(path, body) {
-  const { control_version } = await getJson("queue");
-  return postJson(path, body, { control_version });
-}
+/** Applies a control, unless its setting has changed since `queue`, the summary that the user saw, was read. */
+export const postControl = (path, queue, body) => postJson(path, body, { control_version: queue.control_version });

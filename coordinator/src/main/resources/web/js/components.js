@@ -3,8 +3,9 @@
 import { createElement } from "./dom.js";
 import { formatChangePath, formatCount, formatEnum } from "./format.js";
 
-const MAX_VISIBLE_ITEMS = 4;
+const MAX_VISIBLE_ITEMS = 5;
 const MAX_COLLAPSED_ITEMS = 200;
+const MAX_UNWRAPPED_LENGTH = 22;
 
 export const createNote = (...content) => createElement("p", { class: "muted" }, content);
 export const createBadge = (state) => createElement("span", { class: `badge ${state}` }, formatEnum(state));
@@ -16,8 +17,15 @@ export const createButton = (label, onclick, disabled = false) =>
   createElement("button", { type: "button", onclick, disabled }, label);
 export const createChangeLink = (id) => createElement("a", { href: `#/${formatChangePath(id)}` }, id);
 
+export const createTargetLink = (target) =>
+  createElement("a", { href: `#/?${new URLSearchParams({ target })}` }, target);
+
+/** Creates a link to another site, or only its text if `url` is not an HTTP URL. */
+export const createExternalLink = (url, text) =>
+  /^https?:/i.test(url) ? createElement("a", { href: url }, text) : text;
+
 export function createCard(title, ...content) {
-  return createElement("section", { class: "card" }, createElement("h2", {}, title), content);
+  return createElement("section", { class: "card", "data-key": title }, createElement("h2", {}, title), content);
 }
 
 export function createMetric(label, value, detail) {
@@ -28,17 +36,25 @@ export function createChangeBadges(change) {
   return [createBadge(change.hold_reason ? "held" : change.state), change.urgent && createBadge("urgent")];
 }
 
-/** Creates a table. `columns` maps each heading to a function from a row to the content of its cell. */
-export function createTable(rows, emptyText, columns) {
+function createCell(heading, content) {
+  const cell = createElement("td", { "data-heading": heading }, content);
+  cell.classList.toggle("long", cell.textContent.length > MAX_UNWRAPPED_LENGTH);
+  return cell;
+}
+
+/**
+ * Creates a table. `getKey` returns what identifies a row across refreshes, and `columns` maps each heading to a
+ * function from a row to the content of its cell.
+ */
+export function createTable(rows, getKey, emptyText, columns) {
   if (rows.length === 0) {
     return createNote(emptyText);
   }
-  const createCell = (content) => createElement("td", { title: typeof content === "string" && content }, content);
   const createRow = (row) =>
     createElement(
       "tr",
-      {},
-      Object.values(columns).map((getContent) => createCell(getContent(row))),
+      { "data-key": getKey(row) },
+      Object.entries(columns).map(([heading, getContent]) => createCell(heading, getContent(row))),
     );
   const headings = Object.keys(columns).map((heading) => createElement("th", { scope: "col" }, heading));
   const head = createElement("thead", {}, createElement("tr", {}, headings));
@@ -51,10 +67,10 @@ export function createFieldList(fields) {
   return createElement("dl", {}, Object.entries(fields).map(createField));
 }
 
-/** Creates a comma-separated list in which all but the first items are collapsed. */
-export function createInlineList(items, createItem = String) {
+/** Creates a comma-separated list of `items`, which are part of `totalCount`. All but the first are collapsed. */
+export function createInlineList(items, createItem = String, totalCount = items.length) {
   const joinItems = (start, end) => items.slice(start, end).map((item, index) => [index > 0 && ", ", createItem(item)]);
-  const collapsedCount = items.length - MAX_VISIBLE_ITEMS;
+  const collapsedCount = totalCount - MAX_VISIBLE_ITEMS;
   const collapsed =
     collapsedCount > 0 &&
     createElement(
@@ -62,7 +78,7 @@ export function createInlineList(items, createItem = String) {
       {},
       createElement("summary", {}, `${formatCount(collapsedCount)} more`),
       joinItems(MAX_VISIBLE_ITEMS, MAX_VISIBLE_ITEMS + MAX_COLLAPSED_ITEMS),
-      collapsedCount > MAX_COLLAPSED_ITEMS && ", …",
+      (collapsedCount > MAX_COLLAPSED_ITEMS || totalCount > items.length) && ", …",
     );
   return items.length === 0 ? "–" : createGroup("list", joinItems(0, MAX_VISIBLE_ITEMS), collapsed);
 }

@@ -21,26 +21,48 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-/** Makes `children` the content of `parent`. It reuses nodes, so focus, selection and scroll offsets survive. */
+/**
+ * Makes `children` the content of `parent`. It reuses nodes, so focus, selection and scroll offsets survive. A node is
+ * reused only for the same subject: the same `data-key` attribute, link destination or button label.
+ */
 export function updateChildren(parent, ...children) {
+  const focused = document.activeElement;
   patchChildren(parent, createElement("div", {}, children));
+  if (focused !== document.activeElement && focused.isConnected) {
+    // A node loses the focus when it is moved.
+    focused.focus({ preventScroll: true });
+  }
+}
+
+function getIdentity(node) {
+  const subject = node.dataset?.key ?? node.getAttribute?.("href") ?? (node.nodeName === "BUTTON" && node.textContent);
+  return `${node.nodeName} ${node.classList?.[0]} ${subject}`;
 }
 
 function patchChildren(target, source) {
-  const expectedNodes = [...source.childNodes];
-  [...target.childNodes].slice(expectedNodes.length).forEach((node) => node.remove());
-  expectedNodes.forEach((expected, index) => {
-    const actual = target.childNodes[index];
-    if (!actual) {
-      target.append(expected);
-    } else if (actual.nodeName !== expected.nodeName) {
-      actual.replaceWith(expected);
-    } else if (actual instanceof Element) {
+  const unused = new Map();
+  for (const node of target.childNodes) {
+    const identity = getIdentity(node);
+    unused
+      .set(identity, unused.get(identity) ?? [])
+      .get(identity)
+      .push(node);
+  }
+  const pairs = [...source.childNodes].map((expected) => [unused.get(getIdentity(expected))?.shift(), expected]);
+  unused.forEach((nodes) => nodes.forEach((node) => node.remove()));
+  let next = target.firstChild;
+  for (const [actual, expected] of pairs) {
+    if (actual === next) {
+      next = next.nextSibling;
+    } else {
+      target.insertBefore(actual ?? expected, next);
+    }
+    if (actual instanceof Element) {
       patchElement(actual, expected);
-    } else if (actual.data !== expected.data) {
+    } else if (actual && actual.data !== expected.data) {
       actual.data = expected.data;
     }
-  });
+  }
 }
 
 function patchElement(target, source) {

@@ -1,13 +1,16 @@
-// Routing, sign-in and polling. A view is { title, element, fetchData(), renderData(data) }.
+// Routing and polling. A view is { title, element, fetchData(), renderData(data), renderOutage?(coordinators) }.
 
-import { getJson, getToken, removeToken, storeToken } from "./api.js";
-import { closeDialog } from "./dialogs.js";
+import { getJson } from "./api.js";
+import { closeDialog, showNotification } from "./dialogs.js";
+import { formatChangePath, formatSentence } from "./format.js";
+import { getSessionToken, setSessionToken } from "./session.js";
 import { createChangeView } from "./views/change.js";
 import { createClusterView } from "./views/cluster.js";
 import { createQueueView } from "./views/queue.js";
-import { createSignInForm } from "./views/sign-in.js";
+import { createSignInForm, redeemSignInCode, takeSavedRoute } from "./views/sign-in.js";
 
 const POLL_INTERVAL_MS = 2000;
+const MIN_POLL_DELAY_MS = 500;
 const CHANGE_PREFIX = "#/changes/";
 
 const main = document.querySelector("main");
@@ -34,79 +37,96 @@ function showView() {
   view = createView();
   document.title = `${view.title} · mergeq`;
   document.querySelector("#user").textContent = user.name;
-  navigation
-    .querySelectorAll("a")
-    .forEach((link) => link.setAttribute("aria-current", link.hash === (location.hash || "#/") && "page"));
+  const route = location.hash.split("?")[0] || "#/";
+  navigation.querySelectorAll("a").forEach((link) => link.setAttribute("aria-current", link.hash === route && "page"));
   navigation.hidden = false;
   main.replaceChildren(view.element);
 }
 
-function signOut(errorMessage) {
+/** Removes everything that belongs to the previous user, and shows `content`. */
+function resetPage(...content) {
   closeDialog();
   refreshId++;
   clearTimeout(pollTimer);
-  removeToken();
   user = view = undefined;
   navigation.hidden = connectionAlert.hidden = true;
-  main.replaceChildren(createSignInForm(errorMessage, refreshPage));
+  main.replaceChildren(...content);
 }
 
-async function describeFailure(error) {
-  if (error.code !== "unavailable") {
-    return error.message;
-  }
-  // This route needs no quorum.
-  const { coordinators } = await getJson("coordinators").catch(() => ({ coordinators: [] }));
-  const names = coordinators.filter(({ status }) => !status).map(({ name }) => name);
-  return `The cluster is unavailable: ${names.length > 0 ? `no response from ${names.join(", ")}` : error.message}`;
+/** Returns the coordinators if `error` means that there is no quorum. Their route needs none. */
+async function fetchOutage(error) {
+  return error.code === "unavailable" ? (await getJson("coordinators").catch(() => ({}))).coordinators : undefined;
+}
+
+function renderFailure(error, coordinators) {
+  const names = coordinators?.filter(({ status }) => !status).map(({ name }) => name) ?? [];
+  const cause = names.length > 0 ? `no response from ${names.join(", ")}` : error.message;
+  const message = formatSentence(coordinators ? `the cluster is unavailable: ${cause}` : cause);
+  connectionAlert.textContent = `${message} The data below may be stale. Retrying…`;
+  connectionAlert.hidden = false;
+  view?.renderOutage?.(coordinators);
 }
 
 async function refreshPage() {
-  if (!getToken()) {
-    return signOut();
+  if (!getSessionToken()) {
+    return resetPage(createSignInForm());
   }
   const currentId = ++refreshId;
+  const isCurrent = () => currentId === refreshId;
+  const nextPollAtMs = performance.now() + POLL_INTERVAL_MS;
   clearTimeout(pollTimer);
-  let failure;
   try {
-    user ??= await getJson("user");
+    const currentUser = user ?? (await getJson("user"));
+    if (!isCurrent()) {
+      return;
+    }
+    user = currentUser;
     if (!view) {
       showView();
     }
     const data = await view.fetchData();
-    if (currentId === refreshId) {
+    if (isCurrent()) {
       view.renderData(data);
+      connectionAlert.hidden = true;
     }
   } catch (error) {
-    if (error.code === "unauthenticated" && currentId === refreshId) {
-      return signOut("The token belongs to no user of this cluster.");
+    const coordinators = await fetchOutage(error);
+    if (isCurrent() && error.code === "unauthenticated") {
+      setSessionToken(null);
+      resetPage(createSignInForm(formatSentence(error.message)));
+    } else if (isCurrent()) {
+      renderFailure(error, coordinators);
     }
-    failure = await describeFailure(error);
   }
-  if (currentId === refreshId) {
-    connectionAlert.hidden = !failure;
-    connectionAlert.textContent = failure ? `${failure}. The data below may be stale. Retrying…` : "";
+  if (isCurrent()) {
     // Browsers suspend animation frames in a hidden tab, which therefore sends no requests.
-    pollTimer = setTimeout(() => requestAnimationFrame(refreshPage), POLL_INTERVAL_MS);
+    const delayMs = Math.max(MIN_POLL_DELAY_MS, nextPollAtMs - performance.now());
+    pollTimer = setTimeout(() => requestAnimationFrame(refreshPage), delayMs);
   }
 }
 
-function handleNavigation() {
-  if (location.hash.startsWith("#token=")) {
+async function handleNavigation() {
+  if (location.hash.startsWith("#sign-in=")) {
     const parameters = new URLSearchParams(location.hash.slice(1));
-    storeToken(parameters.get("token"));
-    user = undefined;
     history.replaceState(
       null,
       "",
-      parameters.has("change") ? CHANGE_PREFIX + encodeURIComponent(parameters.get("change")) : "#/",
+      parameters.has("change") ? `#/${formatChangePath(parameters.get("change"))}` : takeSavedRoute(),
+    );
+    resetPage();
+    await redeemSignInCode(parameters.get("sign-in")).catch((error) =>
+      showNotification("failed", formatSentence(error.message)),
     );
   }
   view = undefined;
   refreshPage();
 }
 
-document.querySelector("#sign-out").onclick = () => signOut();
+document.querySelector("#sign-out").onclick = () => setSessionToken(null);
 addEventListener("hashchange", handleNavigation);
 addEventListener("refresh", refreshPage);
+addEventListener("sessionchange", () => {
+  resetPage();
+  refreshPage();
+});
 handleNavigation();

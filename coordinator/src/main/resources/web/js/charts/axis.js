@@ -1,8 +1,10 @@
-// Tick values for an axis of durations.
+// Axes. Horizontal coordinates are percentages, so that a chart fits any width without scaling its text.
 
 const STEPS_S = [0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200];
 const DAY_S = 86400;
 const MAX_INTERVAL_COUNT = 5;
+
+export const formatFraction = (fraction) => `${100 * fraction}%`;
 
 /** Returns at least two round durations, from 0 to at least `maxMs`. */
 export function computeTicksMs(maxMs) {

@@ -19,7 +19,7 @@ export function createBudgetChart(budgetUse, queue) {
   const viewBox = `0 0 ${Math.max(1, usedCount, queue.budget)} 1`;
   return [
     createSvgElement("svg", { class: "meter", viewBox, preserveAspectRatio: "none", "aria-hidden": true }, segments),
-    createTable(rows, "", {
+    createTable(rows, (use) => use.kind, "", {
       Kind: (use) => createLegend(use.kind),
       "Slots now": (use) => formatCount(use.running_count),
       "Recent time": (use) => (use.recent_build_ms ? `${((100 * use.recent_build_ms) / totalMs).toFixed(1)}%` : "–"),

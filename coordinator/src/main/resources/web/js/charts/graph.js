@@ -1,7 +1,7 @@
 // A change's dependency graph. The change is on the left, and each column holds dependencies of the previous one.
 
 import { createSvgElement } from "../dom.js";
-import { formatChangePath, formatProbability, truncateText } from "../format.js";
+import { abbreviateId, formatChangePath, formatProbability } from "../format.js";
 
 const NODE = { width: 150, height: 42 };
 const COLUMN_WIDTH = 186;
@@ -45,14 +45,15 @@ function createEdge(source, target, isBlocking) {
   });
 }
 
-function createNode(node, { x, y }, isSelected) {
+function createNode(node, { x, y }, isSelected, graph) {
+  const otherIds = graph.filter((other) => other !== node).map((other) => other.id);
   const tone = node.land_probability < 0.5 ? "failed" : getNodeState(node);
   return createSvgElement(
     "a",
     { class: `node ${tone} ${isSelected ? "selected" : ""}`, href: `#/${formatChangePath(node.id)}` },
     createSvgElement("title", {}, `${node.id} by ${node.author}\n${node.title}`),
     createSvgElement("rect", { x, y, rx: 7, ...NODE }),
-    createSvgElement("text", { class: "name", x: x + 10, y: y + 18 }, truncateText(node.id, MAX_ID_LENGTH)),
+    createSvgElement("text", { class: "name", x: x + 10, y: y + 18 }, abbreviateId(node.id, otherIds, MAX_ID_LENGTH)),
     createSvgElement("text", { x: x + 10, y: y + 33 }, `${formatProbability(node.land_probability)} to land`),
   );
 }
@@ -65,7 +66,7 @@ export function createDependencyGraph({ change, graph, blocking_chain }) {
       .filter((id) => positions.get(id).x === positions.get(node.id).x + COLUMN_WIDTH)
       .map((id) => createEdge(positions.get(node.id), positions.get(id), chain[chain.indexOf(id) - 1] === node.id)),
   );
-  const nodes = graph.map((node) => createNode(node, positions.get(node.id), node.id === change.id));
+  const nodes = graph.map((node) => createNode(node, positions.get(node.id), node.id === change.id, graph));
   const getExtent = (axis) => Math.max(...[...positions.values()].map((position) => position[axis])) + MARGIN;
   return createSvgElement(
     "svg",

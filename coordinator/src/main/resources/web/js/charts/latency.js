@@ -2,11 +2,11 @@
 
 import { createGroup, createLegend, createNote } from "../components.js";
 import { createSvgElement } from "../dom.js";
-import { formatDateTime, formatDuration, formatTime } from "../format.js";
-import { computeTicksMs } from "./axis.js";
+import { formatDayTime, formatDuration, formatTime } from "../format.js";
+import { computeTicksMs, formatFraction } from "./axis.js";
 
 const PERCENTILES = ["p50", "p90", "p99"];
-const PLOT = { left: 58, right: 890, top: 10, bottom: 150 };
+const PLOT = { top: 10, bottom: 150 };
 const MAX_TIME_LABELS = 5;
 const DAY_MS = 86400000;
 
@@ -17,20 +17,20 @@ export function createLatencyChart(intervals) {
   const ticksMs = computeTicksMs(Math.max(...intervals.map((interval) => interval.p99_ms)));
   const startMs = intervals[0].start_at_ms;
   const spanMs = intervals.at(-1).end_at_ms - startMs;
-  const getX = (timeMs) => PLOT.left + ((timeMs - startMs) / spanMs) * (PLOT.right - PLOT.left);
+  const getX = (timeMs) => formatFraction((timeMs - startMs) / spanMs);
   const getY = (latencyMs) => PLOT.bottom - (latencyMs / ticksMs.at(-1)) * (PLOT.bottom - PLOT.top);
-  const formatLabel = Date.now() - startMs > DAY_MS ? formatDateTime : formatTime;
+  const formatLabel = Date.now() - startMs > DAY_MS ? formatDayTime : formatTime;
 
   const gridlines = ticksMs.map((tickMs) => [
-    createSvgElement("path", { class: "gridline", d: `M${PLOT.left} ${getY(tickMs)}H${PLOT.right}` }),
-    createSvgElement("text", { x: PLOT.left - 8, y: getY(tickMs) + 4, "text-anchor": "end" }, formatDuration(tickMs)),
+    createSvgElement("line", { class: "gridline", x2: "100%", y1: getY(tickMs), y2: getY(tickMs) }),
+    createSvgElement("text", { x: -8, y: getY(tickMs) + 4, "text-anchor": "end" }, formatDuration(tickMs)),
   ]);
   const labelCount = Math.min(MAX_TIME_LABELS, intervals.length);
   const timeLabels = Array.from({ length: labelCount }, (_, index) => {
     const timeMs = startMs + ((index + 0.5) / labelCount) * spanMs;
     return createSvgElement(
       "text",
-      { x: getX(timeMs), y: PLOT.bottom + 18, "text-anchor": "middle" },
+      { class: index % 2 ? "minor" : "major", x: getX(timeMs), y: PLOT.bottom + 18, "text-anchor": "middle" },
       formatLabel(timeMs),
     );
   });
@@ -43,7 +43,11 @@ export function createLatencyChart(intervals) {
     return createSvgElement(
       "g",
       { class: name },
-      createSvgElement("polyline", { class: "series", points: points.map(({ cx, cy }) => `${cx},${cy}`).join(" ") }),
+      points
+        .slice(1)
+        .map(({ cx, cy }, index) =>
+          createSvgElement("line", { class: "series", x1: points[index].cx, y1: points[index].cy, x2: cx, y2: cy }),
+        ),
       points.map(({ cx, cy, label }) =>
         createSvgElement("circle", { class: "mark", cx, cy, r: 2.5 }, createSvgElement("title", {}, label)),
       ),
@@ -52,7 +56,7 @@ export function createLatencyChart(intervals) {
   return [
     createSvgElement(
       "svg",
-      { viewBox: "0 0 900 172", role: "img", "aria-label": "Latency percentiles" },
+      { class: "latency", height: 172, role: "img", "aria-label": "Latency percentiles" },
       gridlines,
       timeLabels,
       series,

@@ -6,14 +6,16 @@ import {
   createBadge,
   createCard,
   createChangeLink,
+  createExternalLink,
   createFieldList,
   createGroup,
   createInlineList,
   createLegend,
   createNote,
   createTable,
+  createTargetLink,
 } from "../components.js";
-import { createLogButton } from "../dialogs.js";
+import { createLogButton } from "../build-log.js";
 import { formatCount, formatDateTime, formatDuration, formatEnum, formatProbability } from "../format.js";
 
 export function createDetailCard(change) {
@@ -23,16 +25,20 @@ export function createDetailCard(change) {
     createFieldList({
       Change: change.id,
       Author: change.author,
+      Submitter: change.submitter,
       Accepted: formatDateTime(change.accepted_at_ms),
       Branch: branch && `${branch.ref} at ${branch.commit.slice(0, 12)}`,
+      "Pull request": branch?.pull_request_url && createExternalLink(branch.pull_request_url, branch.pull_request_url),
       Parent: change.parent && createChangeLink(change.parent),
       "Lines changed": formatCount(change.lines_changed),
       Targets: branch?.all_targets_reason
         ? `all, because ${branch.all_targets_reason}`
-        : createInlineList(change.targets),
+        : createInlineList(change.targets, createTargetLink),
       "Deciding build": verdict?.build,
       "Failed target": verdict?.target,
       "Conflicts with": verdict?.conflicts_with && createChangeLink(verdict.conflicts_with),
+      "May conflict with":
+        verdict?.conflict_candidates && createInlineList(verdict.conflict_candidates, createChangeLink),
       Commit: verdict?.commit,
     }),
   );
@@ -53,10 +59,10 @@ export function createDependencyCard(explanation) {
       createLegend("failed", "likely to fail"),
       createNote("The nearest dependencies. The thick line is the blocking chain."),
     ),
-    createTable(explanation.blocking_chain, "", {
+    createTable(explanation.blocking_chain, ({ change }) => change.id, "", {
       "Blocked by": ({ change }) => createChangeLink(change.id),
       Author: ({ change }) => change.author,
-      "Shared targets": (blocker) => blocker.shared_targets.join(", "),
+      "Shared targets": (blocker) => createInlineList(blocker.shared_targets, createTargetLink),
       Build: ({ change }) => createBadge(getNodeState(change)),
       "Chance to land": ({ change }) => formatProbability(change.land_probability),
       "Verdict in": ({ change }) =>
@@ -69,8 +75,8 @@ export function createBuildCard(change, endMs) {
   return createCard(
     "Builds",
     change.builds.length > 0 && createTimeline(change, endMs),
-    createTable(change.builds, "No build has started.", {
-      Build: (build) => build.id,
+    createTable(change.builds, (build) => build.id, "No build has started.", {
+      Build: (build) => createExternalLink(build.job_url, build.id),
       Kind: (build) => build.kind,
       Result: (build) => [
         createBadge(getBuildState(build, change)),
@@ -78,10 +84,11 @@ export function createBuildCard(change, endMs) {
       ],
       "Failed targets": (build) => createInlineList(build.failed_targets),
       Duration: (build) => formatDuration((build.finished_at_ms ?? endMs) - build.funded_at_ms),
-      "Assumes landed": (build) => createInlineList(build.assumes_landed, createChangeLink),
-      "Assumes not landed": (build) => createInlineList(build.assumes_not_landed, createChangeLink),
+      "Assumes landed": (build) => createInlineList(build.assumes_landed, createChangeLink, build.assumes_landed_count),
+      "Assumes not landed": (build) =>
+        createInlineList(build.assumes_not_landed, createChangeLink, build.assumes_not_landed_count),
       Worker: (build) => build.worker,
-      ...(change.branch && { Log: (build) => build.result && createLogButton(build.id) }),
+      ...(change.branch && { Log: (build) => createLogButton(build.id) }),
     }),
   );
 }

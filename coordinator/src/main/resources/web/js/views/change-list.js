@@ -15,6 +15,7 @@ import { formatCount, formatDuration } from "../format.js";
 
 const PAGE_SIZE = 25;
 const INPUT_DELAY_MS = 120;
+const MAX_FILTER_LENGTH = 1000;
 const STATE_LABELS = {
   "": "All states",
   pending: "Pending",
@@ -23,23 +24,54 @@ const STATE_LABELS = {
   cancelled: "Cancelled",
 };
 
-// The selection outlives the view, so that returning from a change restores it.
-const selection = { query: "", state: "", offset: 0 };
+/** Returns the filters and the offset. They are in the URL, so that a link, a reload and Back restore them. */
+function getSelection() {
+  const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
+  const state = parameters.get("state");
+  return {
+    query: parameters.get("query") ?? "",
+    target: parameters.get("target") ?? "",
+    state: Object.hasOwn(STATE_LABELS, state) ? state : "",
+    offset: Math.max(0, parameters.get("offset") | 0),
+  };
+}
+
+const omitDefaults = (selection) => Object.entries(selection).filter(([, value]) => value);
 
 function updateSelection(fields) {
-  Object.assign(selection, { offset: 0 }, fields);
+  const query = new URLSearchParams(omitDefaults({ ...getSelection(), offset: 0, ...fields })).toString();
+  history.replaceState(null, "", query ? `#/?${query}` : "#/");
   dispatchEvent(new Event("refresh"));
 }
 
+function createFilterInput(name, label, placeholder) {
+  let inputTimer;
+  const input = createElement("input", {
+    type: "search",
+    value: getSelection()[name],
+    maxlength: MAX_FILTER_LENGTH,
+    placeholder,
+    "aria-label": label,
+    oninput: () => {
+      clearTimeout(inputTimer);
+      inputTimer = setTimeout(
+        () => input.isConnected && updateSelection({ [name]: input.value.trim() }),
+        INPUT_DELAY_MS,
+      );
+    },
+  });
+  return input;
+}
+
 function createResults({ changes, match_count, time_ms }) {
+  const selection = getSelection();
   const { offset } = selection;
   const formatIfPending = (change, count) => (change.state === "pending" ? formatCount(count) : "–");
   return [
     createTable(
       changes,
-      selection.query || selection.state || offset
-        ? "No change matches."
-        : "No changes yet. Submit one with mergeq submit.",
+      (change) => change.id,
+      omitDefaults(selection).length > 0 ? "No change matches." : "No changes yet. Submit one with mergeq submit.",
       {
         Change: (change) => createChangeLink(change.id),
         ...(changes.some((change) => change.title) && { Title: (change) => change.title }),
@@ -65,32 +97,19 @@ function createResults({ changes, match_count, time_ms }) {
 }
 
 export function createChangeList() {
-  let inputTimer;
-  const searchInput = createElement("input", {
-    type: "search",
-    value: selection.query,
-    maxlength: 200,
-    placeholder: "Search by id, title, author or target",
-    "aria-label": "Search",
-    oninput: () => {
-      clearTimeout(inputTimer);
-      inputTimer = setTimeout(() => updateSelection({ query: searchInput.value.trim() }), INPUT_DELAY_MS);
-    },
-  });
+  const searchInput = createFilterInput("query", "Search", "Search by id, title, branch, user or target");
+  const targetInput = createFilterInput("target", "Exact target", "Exact target");
   const stateSelect = createElement(
     "select",
     { "aria-label": "State", onchange: () => updateSelection({ state: stateSelect.value }) },
     Object.entries(STATE_LABELS).map(([value, label]) =>
-      createElement("option", { value, selected: value === selection.state }, label),
+      createElement("option", { value, selected: value === getSelection().state }, label),
     ),
   );
   const results = createElement("div", { class: "stack", id: "changes" });
   return {
-    element: createCard("Changes", createGroup("toolbar", searchInput, stateSelect), results),
-    fetchData() {
-      const { state, ...parameters } = selection;
-      return getJson("change-search", { ...parameters, ...(state && { state }), limit: PAGE_SIZE });
-    },
+    element: createCard("Changes", createGroup("toolbar", searchInput, targetInput, stateSelect), results),
+    fetchData: () => getJson("change-search", omitDefaults({ ...getSelection(), limit: PAGE_SIZE })),
     renderData: (page) => updateChildren(results, createResults(page)),
   };
 }

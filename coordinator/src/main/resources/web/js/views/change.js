@@ -1,26 +1,35 @@
 // The explanation of one change.
 
 import { getJson, postControl, postJson } from "../api.js";
-import { createBanner, createChangeBadges, createGroup, createMetric } from "../components.js";
+import { createLogButton } from "../build-log.js";
+import { createBanner, createChangeBadges, createGroup, createInlineList, createMetric } from "../components.js";
 import { createActionButton } from "../dialogs.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatChangePath, formatCount, formatDuration, formatProbability } from "../format.js";
 import { createBuildCard, createDependencyCard, createDetailCard } from "./change-cards.js";
 
-function createActions(change, user) {
+function createActions({ change, stacked_changes }, queue, user) {
   const path = formatChangePath(change.id);
   return [
     user.administrator &&
       createActionButton({
         label: change.urgent ? "Clear urgency" : "Mark urgent",
-        description: "An urgent change, and the changes that block it, are funded first.",
-        applyAction: () => postControl(`${path}/urgency`, { urgent: !change.urgent }),
+        description: "An urgent change and its stack ancestors move to the front of the queue.",
+        applyAction: () => postControl(`${path}/urgency`, queue, { urgent: !change.urgent }),
       }),
-    createActionButton({
-      label: "Cancel change",
-      description: `${change.id} leaves the queue permanently. Only its submitter or an administrator can cancel it.`,
-      applyAction: () => postJson(`${path}/cancel`),
-    }),
+    (user.administrator || user.name === change.submitter) &&
+      createActionButton({
+        label: "Cancel change",
+        title: `Cancel ${change.id}`,
+        description: [
+          `${change.id} leaves the queue permanently.`,
+          stacked_changes.length > 0 && [
+            " These changes are stacked on it, and will fail:",
+            createInlineList(stacked_changes),
+          ],
+        ],
+        applyAction: () => postJson(`${path}/cancel`),
+      }),
   ];
 }
 
@@ -36,7 +45,7 @@ function createEstimateMetric({ estimate, time_ms }) {
   );
 }
 
-function createExplanation(explanation, user) {
+function createExplanation(explanation, queue, user) {
   const { change, land_probability, warning } = explanation;
   const endMs = change.resolved_at_ms ?? explanation.time_ms;
   const countBuilds = (result) => change.builds.filter((build) => build.result === result).length;
@@ -45,19 +54,29 @@ function createExplanation(explanation, user) {
       "toolbar",
       createChangeBadges(change),
       createElement("h1", {}, change.title || change.id),
-      !change.verdict && createActions(change, user),
+      !change.verdict && createActions(explanation, queue, user),
     ),
     createGroup(
       "stack",
-      createBanner(change.hold_reason ? "held" : change.state, explanation.summary),
+      createBanner(
+        change.hold_reason ? "held" : change.state,
+        explanation.summary,
+        change.state === "failed" &&
+          change.branch &&
+          change.verdict.build && [" ", createLogButton(change.verdict.build)],
+      ),
       warning && createBanner("failed", warning),
     ),
     createGroup(
       "columns",
       land_probability !== undefined && [
         createEstimateMetric(explanation),
-        createMetric("Chance to land", formatProbability(land_probability), "given the builds so far"),
-        createMetric("Dependencies", formatCount(change.dependencies.length), "unresolved"),
+        createMetric(
+          "Chance to land",
+          formatProbability(land_probability),
+          countBuilds("passed") + countBuilds("failed") > 0 ? "given its builds so far" : "judged from other changes",
+        ),
+        createMetric("Dependencies", formatCount(change.dependency_count), "unresolved"),
       ],
       createMetric(
         "Time in queue",
@@ -82,13 +101,18 @@ export function createChangeView(id, user) {
     title: id,
     element,
     fetchData: () =>
-      getJson(`${formatChangePath(id)}/explanation`).catch((error) =>
-        ["not_found", "invalid_request"].includes(error.code) ? null : Promise.reject(error),
-      ),
-    renderData: (explanation) =>
+      Promise.all([
+        getJson(`${formatChangePath(id)}/explanation`).catch((error) =>
+          ["not_found", "invalid_request"].includes(error.code) ? null : Promise.reject(error),
+        ),
+        getJson("queue"),
+      ]),
+    renderData: ([explanation, queue]) =>
       updateChildren(
         element,
-        explanation ? createExplanation(explanation, user) : createBanner("warning", `Change ${id} does not exist.`),
+        explanation
+          ? createExplanation(explanation, queue, user)
+          : createBanner("warning", `Change ${id} does not exist.`),
       ),
   };
 }

@@ -3,27 +3,27 @@
 import { createQueueAlerts } from "../alerts.js";
 import { getJson } from "../api.js";
 import { createBadge, createCard, createFieldList, createGroup, createNote, createTable } from "../components.js";
-import { createElement, updateChildren } from "../dom.js";
+import { updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
-import { createControlTable, createDrainButton, createQueueControls } from "./controls.js";
+import { createControlRecord, createQueueControls } from "./controls.js";
+import { createWorkerList } from "./workers.js";
 
-const MAX_WORKER_ROWS = 50;
-const MAX_CONTROL_ROWS = 20;
-const NAME_ORDER = new Intl.Collator("en", { numeric: true });
-
-function getCoordinatorState({ status }) {
+function getCoordinatorState({ status }, hasQuorum) {
   if (!status?.ready) {
     return status ? "not_ready" : "unreachable";
+  }
+  if (!hasQuorum) {
+    return "no_quorum";
   }
   return status.leader ? "leader" : "follower";
 }
 
-function createCoordinatorCard(coordinators) {
+function createCoordinatorCard(coordinators, getState) {
   return createCard(
     "Coordinators",
-    createTable(coordinators, "", {
+    createTable(coordinators, (coordinator) => coordinator.name, "No coordinator has answered.", {
       Name: (coordinator) => coordinator.name,
-      State: (coordinator) => createBadge(getCoordinatorState(coordinator)),
+      State: (coordinator) => createBadge(getState(coordinator)),
       Address: ({ url }) => createElement("a", { href: url }, url),
       "Waiting for": ({ status }) => status?.waiting_for_peers.join(", ") || "–",
     }),
@@ -46,69 +46,37 @@ function createControlCard(queue, user) {
   );
 }
 
-/** Lists the workers whose name contains `query`, suspected and drained ones first. */
-function createWorkerTable({ workers, drained_workers }, query, user) {
-  const connectedNames = new Set(workers.map((worker) => worker.name));
-  const disconnected = drained_workers
-    .filter((name) => !connectedNames.has(name))
-    .map((name) => ({ name, drained: true, suspected: false }));
-  const matches = [...workers, ...disconnected]
-    .filter((worker) => worker.name.includes(query))
-    .sort(
-      (left, right) =>
-        right.suspected - left.suspected || right.drained - left.drained || NAME_ORDER.compare(left.name, right.name),
-    );
-  return [
-    createTable(matches.slice(0, MAX_WORKER_ROWS), query ? "No worker matches." : "No worker is connected.", {
-      Name: (worker) => worker.name,
-      State: ({ suspected, drained }) =>
-        suspected || drained
-          ? [suspected && createBadge("suspected"), drained && createBadge("drained")]
-          : createBadge("healthy"),
-      "Slots in use": (worker) =>
-        connectedNames.has(worker.name) ? `${worker.build_count} of ${worker.slot_count}` : "not connected",
-      ...(user.administrator && { Control: createDrainButton }),
-    }),
-    matches.length > MAX_WORKER_ROWS &&
-      createNote(`The first ${MAX_WORKER_ROWS} of ${formatCount(matches.length)}. Search for the others.`),
-  ];
-}
-
 export function createClusterView(user) {
-  const [overview, workerList, controlRecord] = [createGroup("stack"), createGroup("stack"), createGroup("stack")];
-  let cluster;
-  const renderWorkers = () =>
-    updateChildren(workerList, cluster && createWorkerTable(cluster, searchInput.value.trim(), user));
-  const searchInput = createElement("input", {
-    type: "search",
-    placeholder: "Search by name",
-    "aria-label": "Search workers",
-    oninput: renderWorkers,
-  });
+  const overview = createGroup("stack");
+  const workerList = createWorkerList(user);
+  const controlRecord = createControlRecord();
+  let latestQueue;
+  let latestCoordinators = [];
+  const renderOverview = (getState) =>
+    updateChildren(
+      overview,
+      latestQueue && createQueueAlerts(latestQueue),
+      createGroup(
+        "split",
+        createCoordinatorCard(latestCoordinators, getState),
+        latestQueue && createControlCard(latestQueue, user),
+      ),
+    );
   return {
     title: "Cluster",
-    element: createGroup(
-      "stack",
-      overview,
-      createCard("Workers", searchInput, workerList),
-      createCard("Latest uses of controls", controlRecord),
-    ),
+    element: createGroup("stack", overview, workerList.element, controlRecord.element),
     fetchData: () =>
-      Promise.all([
-        getJson("queue"),
-        getJson("coordinators"),
-        getJson("cluster"),
-        getJson("controls", { limit: MAX_CONTROL_ROWS }),
-      ]),
-    renderData([queue, { coordinators }, clusterStatus, { events }]) {
-      cluster = clusterStatus;
-      updateChildren(
-        overview,
-        createQueueAlerts(queue),
-        createGroup("split", createCoordinatorCard(coordinators), createControlCard(queue, user)),
-      );
-      renderWorkers();
-      updateChildren(controlRecord, createControlTable(events));
+      Promise.all([getJson("queue"), getJson("coordinators"), getJson("cluster"), controlRecord.fetchData()]),
+    renderData([queue, { coordinators }, cluster, controlPage]) {
+      [latestQueue, latestCoordinators] = [queue, coordinators];
+      renderOverview((coordinator) => getCoordinatorState(coordinator, true));
+      workerList.renderData(cluster, queue);
+      controlRecord.renderData(controlPage);
+    },
+    /** `coordinators` is undefined if the coordinator that serves the page did not answer. */
+    renderOutage(coordinators) {
+      latestCoordinators = coordinators ?? latestCoordinators;
+      renderOverview((coordinator) => (coordinators ? getCoordinatorState(coordinator, false) : "unknown"));
     },
   };
 }

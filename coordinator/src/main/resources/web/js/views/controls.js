@@ -1,43 +1,56 @@
 // The administrators' controls, and the record of their use.
 
-import { postControl } from "../api.js";
-import { createChangeLink, createGroup, createTable } from "../components.js";
+import { getJson, postControl } from "../api.js";
+import { createButton, createCard, createChangeLink, createGroup, createTable } from "../components.js";
 import { createActionButton } from "../dialogs.js";
+import { updateChildren } from "../dom.js";
 import { formatCount, formatDateTime, formatEnum } from "../format.js";
+
+const PAGE_SIZE = 20;
 
 export function createQueueControls(queue) {
   const pause = {
     label: "Pause landing",
     description: "Nothing lands until landing is resumed. Builds continue. Every user sees the reason.",
     input: { placeholder: "Reason" },
-    applyAction: (reason) => postControl("queue/pause", { reason }),
+    applyAction: (reason) => postControl("queue/pause", queue, { reason }),
+  };
+  const pauseExceptUrgent = {
+    ...pause,
+    label: "Land only urgent changes",
+    description: "Only urgent changes land until landing is resumed. Builds continue. Every user sees the reason.",
+    applyAction: (reason) => postControl("queue/pause", queue, { reason, allow_urgent: true }),
   };
   const resume = {
     label: "Resume landing",
-    description: "Changes whose builds have passed start to land.",
-    applyAction: () => postControl("queue/resume"),
+    description: `This ends the pause by ${queue.landing_pause?.actor}: ${queue.landing_pause?.reason}`,
+    applyAction: () => postControl("queue/resume", queue),
   };
   const setBudget = {
     label: "Set budget",
-    description: "The largest number of concurrent builds. A lower budget takes effect as builds finish.",
-    input: { placeholder: "Budget", type: "number", min: 0, value: queue.budget },
-    applyAction: (budget) => postControl("queue/budget", { budget: Number(budget) }),
+    description: `The largest number of concurrent builds, now ${formatCount(queue.budget)}. A lower budget takes effect as builds finish.`,
+    input: { placeholder: "New budget", type: "number", min: 0 },
+    applyAction: (budget) => postControl("queue/budget", queue, { budget: Number(budget) }),
   };
-  return createGroup("toolbar", [queue.landing_pause ? resume : pause, setBudget].map(createActionButton));
+  return createGroup(
+    "toolbar",
+    [...(queue.landing_pause ? [resume] : [pause, pauseExceptUrgent]), setBudget].map(createActionButton),
+  );
 }
 
-export function createDrainButton({ name, drained }) {
+export function createDrainButton({ name, drained }, queue) {
   return createActionButton({
     label: drained ? "Undrain" : "Drain",
+    title: `${drained ? "Undrain" : "Drain"} ${name}`,
     description: drained ? `${name} gets builds again.` : `${name} finishes its builds and gets no new ones.`,
-    applyAction: () => postControl(`workers/${encodeURIComponent(name)}/${drained ? "undrain" : "drain"}`),
+    applyAction: () => postControl(`workers/${encodeURIComponent(name)}/${drained ? "undrain" : "drain"}`, queue),
   });
 }
 
 function describeControl(event) {
   switch (event.type) {
     case "landing_paused":
-      return `Paused landing: ${event.reason}`;
+      return `Paused landing${event.allow_urgent ? ", except for urgent changes" : ""}: ${event.reason}`;
     case "landing_resumed":
       return "Resumed landing";
     case "budget_changed":
@@ -51,10 +64,40 @@ function describeControl(event) {
   }
 }
 
-export function createControlTable(events) {
-  return createTable(events, "No control has been used.", {
-    Time: (event) => formatDateTime(event.time_s * 1000),
+function createControlTable(events) {
+  return createTable(events, (event) => JSON.stringify(event), "No control has been used.", {
+    Time: (event) => createGroup("list", formatDateTime(event.time_s * 1000)),
     User: (event) => event.actor,
-    Action: (event) => createGroup("list", describeControl(event)),
+    Action: describeControl,
   });
+}
+
+export function createControlRecord() {
+  /** The cursor of each page after the first, up to the displayed one. */
+  let cursors = [];
+  const content = createGroup("stack");
+  const createPageButton = (label, pageCursors, disabled) =>
+    createButton(
+      label,
+      () => {
+        cursors = pageCursors;
+        dispatchEvent(new Event("refresh"));
+      },
+      disabled,
+    );
+  return {
+    element: createCard("Uses of controls", content),
+    fetchData: () => getJson("controls", { limit: PAGE_SIZE, ...(cursors.length > 0 && { cursor: cursors.at(-1) }) }),
+    renderData: ({ events, next_cursor }) =>
+      updateChildren(
+        content,
+        createControlTable(events),
+        (cursors.length > 0 || next_cursor !== undefined) &&
+          createGroup(
+            "toolbar",
+            createPageButton("Newer", cursors.slice(0, -1), cursors.length === 0),
+            createPageButton("Older", [...cursors, next_cursor], next_cursor === undefined),
+          ),
+      ),
+  };
 }

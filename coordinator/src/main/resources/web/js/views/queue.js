@@ -4,7 +4,7 @@ import { createQueueAlerts } from "../alerts.js";
 import { getJson } from "../api.js";
 import { createBudgetChart } from "../charts/budget.js";
 import { createLatencyChart } from "../charts/latency.js";
-import { createCard, createGroup, createMetric, createTable } from "../components.js";
+import { createCard, createGroup, createMetric, createTable, createTargetLink } from "../components.js";
 import { updateChildren } from "../dom.js";
 import { formatCount, formatDuration } from "../format.js";
 import { createChangeList } from "./change-list.js";
@@ -41,13 +41,13 @@ function createTotals(queue, latency) {
 }
 
 function createTargetCards({ contended_targets, flaky_targets }) {
-  const contendedTable = createTable(contended_targets, "No two pending changes share a target.", {
-    Target: (row) => row.target,
+  const contendedTable = createTable(contended_targets, (row) => row.target, "No two pending changes share a target.", {
+    Target: (row) => createTargetLink(row.target),
     Pending: (row) => formatCount(row.pending_count),
     Dependencies: (row) => formatCount(row.dependency_count),
   });
-  const flakyTable = createTable(flaky_targets, "No recent flake named a target.", {
-    Target: (row) => row.target,
+  const flakyTable = createTable(flaky_targets, (row) => row.target, "No recent flake named a target.", {
+    Target: (row) => createTargetLink(row.target),
     Flakes: (row) => formatCount(row.flake_count),
     "Landed changes": (row) => formatCount(row.landed_count),
   });

@@ -2,6 +2,7 @@ package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.SignInCode;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
 import io.mergeq.cli.ExitStatus;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code mergeq web}. */
-@Command(name = "web", description = "Print a URL that signs you in to the web page. It contains your token.")
+@Command(name = "web", description = "Print a link that signs you in to the web page. It works once, within 5 minutes.")
 public final class WebCommand implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "ID", description = "The change to open. Without it, open the queue.")
     private @Nullable String id;
@@ -37,7 +38,9 @@ public final class WebCommand implements Callable<Integer> {
                 .filter(url -> isReachable(client, url))
                 .findFirst()
                 .orElseThrow(() -> new ApiException(ErrorCode.UNAVAILABLE, "no response from " + config.urls()));
-        String url = coordinator + "/#token=" + URLEncoder.encode(config.token().value(), StandardCharsets.UTF_8)
+        SignInCode code = QueueClient.forCoordinator(config, coordinator, QueueClient.DEFAULT_RETRY_TIMEOUT)
+                .createSignInCode();
+        String url = coordinator + "/#sign-in=" + URLEncoder.encode(code.code(), StandardCharsets.UTF_8)
                 + (id == null ? "" : "&change=" + URLEncoder.encode(id, StandardCharsets.UTF_8));
         output.printResponse(Map.of("url", url), writer -> writer.println(url));
         return ExitStatus.SUCCESS;

@@ -4,7 +4,9 @@ import static io.mergeq.cli.testing.InstalledPrograms.requireProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.config.ClientConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.awaitility.Awaitility;
@@ -14,6 +16,7 @@ import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium. Every operation waits until the page permits it. */
 final class Browser implements AutoCloseable {
@@ -58,6 +61,30 @@ final class Browser implements AutoCloseable {
     void waitForCount(String selector, int expectedCount) {
         retryOperation(
                 () -> assertThat(driver.findElements(By.cssSelector(selector))).hasSize(expectedCount));
+    }
+
+    void waitForFocus(String expectedText) {
+        retryOperation(
+                () -> assertThat(driver.switchTo().activeElement().getText()).isEqualTo(expectedText));
+    }
+
+    void focusElement(String selector) {
+        retryOperation(
+                () -> driver.executeScript("arguments[0].focus()", driver.findElement(By.cssSelector(selector))));
+    }
+
+    void clickSelector(String selector) {
+        retryOperation(() -> driver.findElement(By.cssSelector(selector)).click());
+    }
+
+    /** Loads the queue view of the first coordinator of {@code config}, as its user. */
+    void signIn(ClientConfig config) {
+        driver.get("about:blank");
+        // Reading the log discards the entries of earlier tests.
+        driver.manage().logs().get(LogType.BROWSER);
+        driver.get(config.urls().get(0) + "/#sign-in="
+                + new QueueClient(config).createSignInCode().code());
+        waitForText("main", "Pending", "Budget use");
     }
 
     void clickElement(String text) {

@@ -24,6 +24,13 @@ import org.openqa.selenium.By;
 
 /** Drives the page as a submitter, on a cluster with TLS and a repository. */
 class GitWebPageIT {
+    private static final String BUILD_COMMAND = """
+            count=0
+            while [ -f endless ]; do count=$((count + 1)); echo "step $count"; sleep 0.2; done
+            if [ -f rename ] && [ -f call ]; then exit 1; fi
+            ! cat defect
+            """;
+
     @AutoClose
     private static ProcessCluster cluster;
 
@@ -38,7 +45,7 @@ class GitWebPageIT {
         browser = new Browser(directory.resolve("profile"));
         remote = new TestRemote(directory);
         Path root = directory.resolve("cluster");
-        BuildConfig build = new BuildConfig(remote.getUrl(), "! cat defect", CommandProcess.TIMEOUT);
+        BuildConfig build = new BuildConfig(remote.getUrl(), BUILD_COMMAND, CommandProcess.TIMEOUT);
         new ClusterDirectory(root)
                 .writeLocalCluster(
                         ClusterDefinition.createOnFreePorts(1, 4)
@@ -80,15 +87,13 @@ class GitWebPageIT {
                 .assertSuccess();
 
         openChange("own");
+        browser.waitForText("dl", "Submitter\nmei");
         assertThat(browser.driver.getPageSource()).contains("Cancel change").doesNotContain("Mark urgent");
         browser.applyAction("Cancel change", null);
         assertThat(administrator.getChange("own").state()).isEqualTo(ChangeState.CANCELLED);
 
         openChange("other");
-        browser.clickElement("Cancel change");
-        browser.driver.findElement(By.cssSelector("dialog .primary")).click();
-        browser.waitForText("dialog .error", "administrator");
-        browser.clickElement("Close");
+        assertThat(browser.driver.getPageSource()).doesNotContain("Cancel change");
         administrator.getControls().resumeLanding();
         browser.waitForText(".banner", "Landed");
         String tip = remote.resolveRevision(TestRemote.MAINLINE);
@@ -97,6 +102,52 @@ class GitWebPageIT {
         browser.clickElement("Cluster");
         browser.waitForText("main", "leader", tip.substring(0, 12), "worker-1", "Only administrators");
         browser.waitForCount("main button", 0);
+    }
+
+    @Test
+    void findsABranchAndShowsItsLogWhileItRunsAndAfterItsCancellation() throws IOException {
+        submitBranch("running", "feature/progress-bar", "endless");
+        openChange("running");
+        browser.clickElement("Queue");
+        browser.enterText("[aria-label=Search]", "FEATURE/progress");
+        browser.waitForCount("#changes tbody tr", 1);
+        browser.clickElement("running");
+
+        browser.clickElement("Log");
+        browser.waitForText("dialog", "step 1", "The build is running");
+        long lineCount =
+                browser.driver.findElement(By.tagName("pre")).getText().lines().count();
+        browser.waitForText("dialog pre", "step " + (lineCount + 1));
+        cluster.createClient().cancelChange("running");
+        browser.waitForText("dialog", "The log is complete");
+        browser.clickElement("Close");
+
+        browser.waitForText(".banner", "Cancelled");
+        browser.clickElement("Log");
+        browser.waitForText("dialog pre", "step 1");
+    }
+
+    @Test
+    void namesTheOtherChangeOfASemanticAndOfATextualConflict() throws IOException {
+        remote.createBranch("textual", Map.of("rename", "other content"));
+        submitBranch("renamer", "renamer", "rename");
+        submitBranch("caller", "caller", "call");
+
+        openChange("caller");
+        browser.waitForText(".banner", "Failed", "with renamer");
+        browser.waitForCount("dl a[href$=renamer]", 1);
+        assertThat(cluster.runCommand("explain", "caller").standardOutput()).containsPattern("onflicts? with +renamer");
+
+        cluster.createClient().submitBranch(new BranchSubmitRequest("textual", "textual"));
+        openChange("textual");
+        browser.waitForText(".banner", "merge conflict in rename with change renamer");
+    }
+
+    private static void submitBranch(String id, String branch, String file) throws IOException {
+        remote.checkOutRevision(remote.resolveRevision(TestRemote.MAINLINE));
+        remote.writeFiles(Map.of(file, "content"));
+        remote.commitAndPush(branch, "Add a file");
+        cluster.createClient().submitBranch(new BranchSubmitRequest(id, branch));
     }
 
     private static void openChange(String id) {

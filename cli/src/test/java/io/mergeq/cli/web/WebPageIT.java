@@ -9,13 +9,18 @@ import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClientConfig;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.logging.LogType;
 
 /** Drives the page of a running cluster in Chromium. */
@@ -31,23 +36,24 @@ class WebPageIT {
     private static Browser browser;
 
     private static QueueClient client;
-    private static String signInUrl;
+    private static ClientConfig config;
+    private static ClientConfig submitterConfig;
 
     @BeforeAll
     static void startClusterAndBrowser(@TempDir Path directory) {
         browser = new Browser(directory.resolve("profile"));
         cluster = ProcessCluster.start(directory.resolve("cluster"), "--coordinators", 1, "--workers", 1);
         client = cluster.createClient();
-        signInUrl = cluster.runCommand("web").assertSuccess().standardOutput().strip();
+        cluster.runCommand("cluster", "add-user", "mei", "--data-dir", directory.resolve("cluster"))
+                .assertSuccess();
+        config = ClientConfig.load(directory.resolve("cluster/client.yaml"));
+        submitterConfig = ClientConfig.load(directory.resolve("cluster/users/mei/client.yaml"));
         Changes.assertChangeLands(client, "first");
     }
 
     @BeforeEach
     void signIn() {
-        browser.driver.get("about:blank");
-        // Reading the log discards the entries of earlier tests.
-        browser.driver.manage().logs().get(LogType.BROWSER);
-        browser.driver.get(signInUrl);
+        browser.signIn(config);
         browser.waitForText("#changes", "first");
     }
 
@@ -82,6 +88,21 @@ class WebPageIT {
         browser.waitForText(".banner", "Cancelled");
         assertThat(client.getChange(MARKUP_ID).state()).isEqualTo(ChangeState.CANCELLED);
         assertThat(browser.driver.manage().logs().get(LogType.BROWSER)).isEmpty();
+    }
+
+    @Test
+    void namesTheStackedChangesBeforeACancellationAndFocusesClose() {
+        Changes.submitChange(client, "base", "//stack", 3_600);
+        client.submitChange(new SubmitRequest(
+                "child", null, null, List.of("//stack"), 1, "base", SimulationSpec.of(3_600, 0, List.of())));
+        client.submitChange(new SubmitRequest(
+                "grandchild", null, null, List.of("//stack"), 1, "child", SimulationSpec.of(3_600, 0, List.of())));
+
+        browser.clickElement("base");
+        browser.clickElement("Cancel change");
+
+        browser.waitForText("dialog", "will fail", "child, grandchild");
+        browser.waitForFocus("Close");
     }
 
     @Test
@@ -122,14 +143,110 @@ class WebPageIT {
 
     @Test
     void signsInOnlyWithAValidToken() {
-        assertThat(browser.driver.getCurrentUrl()).doesNotContain("token");
+        assertThat(browser.driver.getCurrentUrl()).doesNotContain("sign-in");
         browser.clickElement("Sign out");
 
         browser.enterText("[type=password]", "invalid\n");
         browser.waitForText(".error", "belongs to no user");
 
-        browser.enterText("[type=password]", signInUrl.substring(signInUrl.indexOf('=') + 1) + "\n");
+        browser.driver.executeScript(
+                "document.querySelector('.error').textContent = ''; document.querySelector('input').value = 'x'.repeat(20000)");
+        browser.clickElement("Sign in");
+        browser.waitForText(".error", "belongs to no user");
+        browser.driver.navigate().refresh();
+
+        browser.enterText("[type=password]", config.token().value() + "\n");
         browser.waitForText("#changes", "first");
+        assertThat(browser.driver.executeScript("return JSON.stringify(localStorage)"))
+                .asString()
+                .doesNotContain(config.token().value());
+    }
+
+    @Test
+    void acceptsASignInLinkOnlyOnce() {
+        String link = cluster.runCommand("web").assertSuccess().standardOutput().strip();
+        assertThat(link).doesNotContain(config.token().value());
+        browser.clickElement("Sign out");
+        browser.driver.get(link);
+        browser.clickElement("Sign out");
+
+        browser.driver.get(link);
+
+        browser.waitForText("#notifications", "already used");
+        browser.waitForCount("[type=password]", 1);
+    }
+
+    @Test
+    void followsASignInFromAnotherTab() {
+        browser.clickElement("Cluster");
+        browser.clickElement("Set budget");
+        String firstTab = browser.driver.getWindowHandle();
+
+        browser.driver.switchTo().newWindow(WindowType.TAB);
+        browser.signIn(submitterConfig);
+        browser.driver.close();
+        browser.driver.switchTo().window(firstTab);
+
+        browser.waitForText("#user", "mei");
+        browser.waitForText("main", "Only administrators");
+        browser.waitForCount("dialog", 0);
+    }
+
+    @Test
+    void filtersByTargetInTheUrlAndKeepsTheFocusedRow() {
+        Changes.submitChange(client, "row-1", "//rows", 3_600);
+        Changes.submitChange(client, "row-2", "//rows", 3_600);
+        Changes.submitChange(client, "row-3", "//rows", 3_600);
+        Changes.submitChange(client, "row-4", "//rows:other", 3_600);
+
+        browser.clickElement("//rows");
+        browser.waitForCount("#changes tbody tr", 3);
+        browser.enterText("[aria-label=Search]", "row-");
+        browser.clickSelector("option[value=pending]");
+        ProcessCluster.waitUntil(
+                "the query in the URL", () -> browser.driver.getCurrentUrl().contains("query=row-"));
+        browser.driver.navigate().refresh();
+        browser.waitForCount("#changes tbody tr", 3);
+
+        browser.focusElement("#changes a[href$='row-2']");
+        client.cancelChange("row-1");
+        browser.waitForCount("#changes tbody tr", 2);
+        browser.waitForFocus("row-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {390, 1_280})
+    void showsLongNamesInFullAndChartsAtAReadableSize(int width) {
+        String target = "//services/payments/ledger/reconciliation/internal/storage:integration_test_" + width;
+        String idPrefix = "feature/payments/reconcile-the-ledger-with-the-bank-statement-" + width;
+        Changes.submitChange(client, idPrefix + "-a", target, 3_600);
+        Changes.submitChange(client, idPrefix + "-b", target, 3_600);
+        client.getControls().setChangeUrgent(idPrefix + "-a", true);
+        browser.driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+        try {
+            browser.waitForText("main", target, idPrefix + "-b");
+            assertReadable();
+            browser.clickElement(idPrefix + "-b");
+            browser.waitForCount("[aria-label='Build timeline']", 1);
+            assertReadable();
+            browser.clickElement("Cluster");
+            browser.waitForText("main", "Marked urgent: " + idPrefix + "-a");
+            assertReadable();
+        } finally {
+            browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    private static void assertReadable() {
+        assertThat(browser.driver.executeScript("""
+        const select = (selector, isUnreadable) => [...document.querySelectorAll(selector)].filter(isUnreadable);
+        return [
+          ...select("html, td, .scroll:has(table)", (element) => element.scrollWidth > element.clientWidth),
+          ...select("svg text", (element) => element.getScreenCTM().a < 1),
+        ].map((element) => element.textContent).join();
+        """)).isEqualTo("");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import java.util.function.Function;
-
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
@@ -10,6 +8,7 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.Authenticator;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Registers JSON routes behind authentication and the limits on concurrent requests. */
 final class ApiRouter {

@@ -35,7 +35,9 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
     }
 
     private CompletableFuture<Void> awaitVerdict(ChangeId id, Duration timeout) {
-        return service.readCopy((queue, submissions) -> queue.findUndecidedChange(id) != null).thenCompose(isUndecided -> isUndecided ? watcher.awaitVerdict(id, timeout) : CompletableFuture.completedFuture(null));
+        return service.readCopy((queue, submissions) -> queue.findUndecidedChange(id) != null)
+                .thenCompose(isUndecided ->
+                        isUndecided ? watcher.awaitVerdict(id, timeout) : CompletableFuture.completedFuture(null));
     }
 
     private ChangeDetail cancelChange(ApiCall call) {

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import java.util.Set;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -13,7 +11,7 @@ import io.mergeq.core.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -36,7 +34,7 @@ final class EventWatcher implements AutoCloseable {
 
     private record EventWaiter(long cursor, CompletableFuture<Void> future) {}
 
-private EventWatcher(QueueService service) {
+    private EventWatcher(QueueService service) {
         this.service = service;
     }
 
@@ -62,9 +60,13 @@ private EventWatcher(QueueService service) {
     /** Completes normally when this node has an event after {@code cursor}, or after {@code timeout}. */
     CompletableFuture<Void> awaitEventAfter(long cursor, Duration timeout) {
         EventWaiter waiter = new EventWaiter(cursor, new CompletableFuture<>());
-eventWaiters.add(waiter);
-if (service.getHistory().getLastEventSequence() > cursor) { waiter.future().complete(null); }
-return waiter.future().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS).whenComplete((unused, failure) -> eventWaiters.remove(waiter));
+        eventWaiters.add(waiter);
+        if (service.getHistory().getLastEventSequence() > cursor) {
+            waiter.future().complete(null);
+        }
+        return waiter.future()
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((unused, failure) -> eventWaiters.remove(waiter));
     }
 
     @Override
@@ -95,7 +97,9 @@ return waiter.future().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILL
     /** Completes the waiters that the events after {@code cursor} satisfy, and returns the next cursor. */
     private long notifyWaiters(long cursor) throws CursorExpiredException {
         long lastSequence = service.getHistory().getLastEventSequence();
-        eventWaiters.stream().filter(waiter -> waiter.cursor() < lastSequence).forEach(waiter -> waiter.future().complete(null));
+        eventWaiters.stream()
+                .filter(waiter -> waiter.cursor() < lastSequence)
+                .forEach(waiter -> waiter.future().complete(null));
         if (waiters.isEmpty()) {
             return lastSequence;
         }

@@ -1,0 +1,140 @@
+package io.mergeq.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.api.SignInCode;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.config.Token;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drives the cluster view as an administrator, on three coordinators and two workers. */
+class ClusterPageIT {
+    @AutoClose
+    private static ProcessCluster cluster;
+
+    @AutoClose
+    private static Browser browser;
+
+    private static QueueClient client;
+    private static ClientConfig config;
+
+    @BeforeAll
+    static void startClusterAndBrowser(@TempDir Path directory) {
+        browser = new Browser(directory.resolve("profile"));
+        cluster = ProcessCluster.start(directory.resolve("cluster"), "--coordinators", 3, "--workers", 2);
+        client = cluster.createClient();
+        config = ClientConfig.load(directory.resolve("cluster/client.yaml"));
+    }
+
+    @BeforeEach
+    void openClusterView() {
+        browser.signIn(config);
+        browser.clickElement("Cluster");
+        browser.waitForText("main", "leader", "worker-2");
+    }
+
+    @Test
+    void setsTheTypedBudgetAndReportsMissingSlots() {
+        browser.clickElement("Set budget");
+        browser.driver.switchTo().activeElement().sendKeys("3000\n");
+
+        browser.waitForText(".banner", "slots for a budget of 3,000.");
+
+        List.of("worker-1", "worker-2").forEach(name -> client.getControls().setWorkerDrained(name, true));
+        browser.waitForText(".banner", "Every worker is drained");
+        List.of("worker-1", "worker-2").forEach(name -> client.getControls().setWorkerDrained(name, false));
+        client.getControls().setBudget(1);
+    }
+
+    @Test
+    void doesNotEndAPauseThatBeganAfterTheDialogOpened() {
+        browser.applyAction("Land only urgent changes", "release");
+        browser.waitForText(".banner", "except for urgent changes");
+        browser.clickElement("Resume landing");
+        client.getControls().pauseLanding("incident");
+        browser.waitForText(".banner", "incident");
+
+        browser.clickSelector("dialog .primary");
+
+        browser.waitForText("dialog .error", "Not applied");
+        assertThat(client.getQueueSummary().landingPause()).isNotNull();
+        client.getControls().resumeLanding();
+    }
+
+    @Test
+    void keepsTheFocusOnAWorkersButtonWhenTheRowsAreReordered() {
+        client.getControls().setWorkerDrained("worker-1", true);
+        client.getControls().setWorkerDrained("worker-2", true);
+        browser.waitForCount(".badge.drained", 2);
+        browser.focusElement("[data-key=worker-2] button");
+
+        client.getControls().setWorkerDrained("worker-1", false);
+        browser.waitForText("[data-key=Workers] tbody tr", "worker-2");
+
+        browser.driver.switchTo().activeElement().sendKeys("\n");
+        browser.waitForText("dialog", "Undrain worker-2");
+        browser.clickSelector("dialog .primary");
+        browser.waitForCount(".badge.drained", 0);
+    }
+
+    @Test
+    void pagesThroughTheControlRecord() {
+        IntStream.rangeClosed(101, 121).forEach(client.getControls()::setBudget);
+        browser.waitForText("main", "Set the budget to 121");
+
+        browser.clickElement("Older");
+        browser.waitForText("main", "Set the budget to 101");
+        browser.clickElement("Newer");
+        browser.waitForText("main", "Set the budget to 121");
+    }
+
+    @Test
+    void acceptsALinkAndItsSessionOnOtherCoordinators() {
+        SignInCode code = createClient(config.token(), 0).createSignInCode();
+
+        Token session = new Token(
+                createClient(Token.generate(), 1).redeemSignInCode(code).token());
+
+        assertThat(createClient(session, 2).getClusterStatus().node().name()).isEqualTo("coordinator-3");
+        assertThatThrownBy(() -> createClient(session, 2).redeemSignInCode(code))
+                .hasMessageContaining("already used");
+    }
+
+    @Test
+    void showsALostWorkerDeadCoordinatorsAndAControlWithAnUnknownResult() {
+        cluster.killNode("worker-1");
+        browser.waitForText("[data-key=worker-1]", "lost", "not connected since");
+
+        browser.clickElement("Set budget");
+        browser.enterText("dialog input", "5");
+        List.of("coordinator-2", "coordinator-3").forEach(cluster::killNode);
+        cluster.pauseNode("coordinator-1");
+        browser.clickSelector("dialog .primary");
+        browser.clickElement("Close");
+        cluster.resumeNode("coordinator-1");
+        browser.waitForText("#notifications", "Set budget", "may have been applied");
+
+        browser.waitForCount(".badge.unreachable", 2);
+        browser.driver.navigate().refresh();
+        browser.waitForCount(".badge.unreachable", 2);
+        browser.waitForCount(".badge:is(.leader, .follower)", 0);
+        cluster.restartStoppedNodes();
+    }
+
+    private static QueueClient createClient(Token token, int coordinatorIndex) {
+        return new QueueClient(
+                new ClientConfig(List.of(config.urls().get(coordinatorIndex)), token, config.tls()),
+                CommandProcess.TIMEOUT);
+    }
+}
