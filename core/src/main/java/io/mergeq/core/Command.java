@@ -219,12 +219,25 @@ public sealed interface Command {
 
     /** An operator's change of one setting. */
     sealed interface Control extends Command {
+/** Handles every type of control. A type without a handler does not compile. */
+interface Visitor<X extends Exception> {
+void visit(SetBudget command) throws X;
+
+void visit(PauseLanding command) throws X;
+
+void visit(ResumeLanding command) throws X;
+
+void visit(SetWorkerDrained command) throws X;
+
+void visit(SetChangeUrgent command) throws X;
+}
+
         String actor();
 
         /** Returns a name that is equal for the controls that can undo each other. */
         String getSettingName();
 
-        <X extends Exception> void accept(ControlVisitor<X> visitor) throws X;
+        <X extends Exception> void accept(Visitor<X> visitor) throws X;
 
         @Override
         default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -256,7 +269,7 @@ public sealed interface Command {
         }
 
         @Override
-        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }
@@ -278,7 +291,7 @@ public sealed interface Command {
         }
 
         @Override
-        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }
@@ -290,7 +303,7 @@ public sealed interface Command {
         }
 
         @Override
-        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }
@@ -303,7 +316,7 @@ public sealed interface Command {
         }
 
         @Override
-        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }
@@ -315,7 +328,7 @@ public sealed interface Command {
         }
 
         @Override
-        public <X extends Exception> void accept(ControlVisitor<X> visitor) throws X {
+        public <X extends Exception> void accept(Visitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }

@@ -7,7 +7,7 @@ import io.mergeq.core.queue.LandingPause;
 import java.util.List;
 
 /** Applies operator controls. Each use emits an event that names its actor. */
-final class ControlManager implements ControlVisitor<CommandRejectedException> {
+final class ControlManager implements Command.Control.Visitor<CommandRejectedException> {
     private final QueueState state;
     private final VerdictManager verdicts;
 
@@ -24,7 +24,7 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
     }
 
     void applyRequest(Command.ApplyControl request) throws CommandRejectedException {
-        List<Command.ApplyControl> laterRequests = state.controlLog.getRequestsAfter(request.observedVersion());
+        List<Command.ApplyControl> laterRequests = state.controls.getRequestsAfter(request.observedVersion());
         if (laterRequests.contains(request)) {
             return;
         }
@@ -37,20 +37,19 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
                                 + request.observedVersion());
             }
         }
-        request.control().accept(this);
-        state.controlLog = state.controlLog.withRequest(request);
-    }
+        applyControl(request.control());
+state.controls = state.controls.withRequest(request); }
+
+void applyControl(Command.Control control) throws CommandRejectedException { control.accept(this); state.events.add(new QueueEvent.ControlApplied(control)); }
 
     @Override
     public void visit(Command.SetBudget command) throws CommandRejectedException {
         applyBudget(command.budget());
-        state.events.add(new QueueEvent.BudgetChanged(command.budget(), command.actor()));
     }
 
     @Override
     public void visit(Command.PauseLanding command) {
-        state.landingPause = new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent());
-        state.events.add(new QueueEvent.LandingPaused(command.reason(), command.actor(), command.allowUrgent()));
+        state.controls = state.controls.withLandingPause(new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent()));
         state.graph.getChanges().stream()
                 .takeWhile(PendingChange::isPrioritized)
                 .forEach(verdicts::scheduleEvaluation);
@@ -58,8 +57,7 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
 
     @Override
     public void visit(Command.ResumeLanding command) {
-        state.landingPause = null;
-        state.events.add(new QueueEvent.LandingResumed(command.actor()));
+        state.controls = state.controls.withLandingPause(null);
         state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
     }
 
@@ -72,13 +70,12 @@ final class ControlManager implements ControlVisitor<CommandRejectedException> {
             throw new CommandRejectedException(UNKNOWN_WORKER, "worker " + name + " has no open session");
         }
         state.ledger.setWorkerDrained(name, command.drained());
-        state.events.add(new QueueEvent.WorkerDrainChanged(name, command.drained(), command.actor()));
     }
 
     @Override
     public void visit(Command.SetChangeUrgent command) throws CommandRejectedException {
         verdicts.getMoves()
-                .setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent(), command.actor());
+                .setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent());
     }
 
     private void applyBudget(int budget) throws CommandRejectedException {

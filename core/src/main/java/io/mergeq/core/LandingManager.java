@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.LandingPause;
 import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.STALE_MAINLINE;
@@ -96,7 +97,8 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
 
     private void beginLanding(LandingIntent intent) throws CommandRejectedException {
         requireIdleMainline(intent.baseCommit());
-        if ((state.landingPause != null && !state.landingPause.allowUrgent())
+        LandingPause pause = state.getLandingPause();
+if ((pause != null && !pause.allowUrgent())
                 || intent.members().isEmpty()) {
             throw new CommandRejectedException(INVALID_ARGUMENT, "landing is paused, or the intent has no members");
         }

@@ -30,10 +30,9 @@ final class MoveManager {
         this.builds = builds;
     }
 
-    void setUrgent(PendingChange change, boolean urgent, String actor) {
+    void setUrgent(PendingChange change, boolean urgent) {
         change.urgent = urgent;
         state.graph.orderStale = true;
-        state.events.add(new QueueEvent.UrgencyChanged(change.getId(), urgent, actor));
     }
 
     /**
@@ -89,7 +88,8 @@ final class MoveManager {
         NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
         for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
             if (change.urgent) {
-                setUrgent(change, false, SYSTEM_ACTOR);
+                setUrgent(change, false);
+state.events.add(new QueueEvent.ControlApplied(new Command.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
             }
             worklist.addAll(change.pendingChildren);
         }

@@ -100,38 +100,14 @@ public sealed interface QueueEvent {
         }
     }
 
-    record BudgetChanged(int budget, String actor) implements QueueEvent {
-        @Override
-        public void accept(QueueEventVisitor visitor) {
-            visitor.visit(this);
-        }
-    }
+    record ControlApplied(Command.Control control) implements QueueEvent {
+@Override public void accept(QueueEventVisitor visitor) { visitor.visit(this); } }
 
-    record LandingPaused(String reason, String actor, boolean allowUrgent) implements QueueEvent {
-        @Override
-        public void accept(QueueEventVisitor visitor) {
-            visitor.visit(this);
-        }
-    }
+    
 
-    record LandingResumed(String actor) implements QueueEvent {
-        @Override
-        public void accept(QueueEventVisitor visitor) {
-            visitor.visit(this);
-        }
-    }
+    
 
-    record WorkerDrainChanged(String workerName, boolean drained, String actor) implements QueueEvent {
-        @Override
-        public void accept(QueueEventVisitor visitor) {
-            visitor.visit(this);
-        }
-    }
+    
 
-    record UrgencyChanged(ChangeId change, boolean urgent, String actor) implements QueueEvent {
-        @Override
-        public void accept(QueueEventVisitor visitor) {
-            visitor.visit(this);
-        }
-    }
+    
 }

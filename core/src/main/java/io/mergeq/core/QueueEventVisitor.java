@@ -22,15 +22,15 @@ public interface QueueEventVisitor {
 
     void visit(QueueEvent.SessionClosed event);
 
-    void visit(QueueEvent.BudgetChanged event);
+    void visit(QueueEvent.ControlApplied event);
 
-    void visit(QueueEvent.LandingPaused event);
+    
 
-    void visit(QueueEvent.LandingResumed event);
+    
 
-    void visit(QueueEvent.WorkerDrainChanged event);
+    
 
-    void visit(QueueEvent.UrgencyChanged event);
+    
 
     void visit(MainlineEvent event);
 

@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 public record QueueSnapshot(
         int rulesVersion,
         boolean initialized,
-        ControlLog controlLog,
+        ControlState controls,
         long timeMs,
         long nextSequence,
         long nextBuildId,
         long lastConclusiveResultAtMs,
         int budget,
         Map<FinalState, Long> finalCounts,
-        @Nullable LandingPause landingPause,
+        
         List<WorkerSession> sessions,
         List<SessionId> closedSessions,
         List<String> drainedWorkers,
@@ -56,14 +56,14 @@ public record QueueSnapshot(
         return new QueueSnapshot(
                 rulesVersion,
                 initialized,
-                new ControlLog(Math.max(minBuildId, controlLog.version() + 1), List.of()),
+                controls.withNewEpoch(minBuildId),
                 timeMs,
                 nextSequence,
                 Math.max(minBuildId, nextBuildId),
                 lastConclusiveResultAtMs,
                 budget,
                 finalCounts,
-                landingPause,
+                
                 sessions,
                 List.of(),
                 drainedWorkers,

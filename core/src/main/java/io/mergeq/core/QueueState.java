@@ -47,7 +47,7 @@ final class QueueState implements QueueView {
     private final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
     private long pendingSubmissionBytes;
 
-    ControlLog controlLog = ControlLog.EMPTY;
+    ControlState controls = ControlState.EMPTY;
     boolean initialized;
     int rulesVersion;
     long timeMs;
@@ -55,8 +55,7 @@ final class QueueState implements QueueView {
     long nextBuildId = 1;
     long lastConclusiveResultAtMs;
 
-    @Nullable
-    LandingPause landingPause;
+    
 
     QueueState(ChangeHistory history, int rulesVersion) {
         this.history = history;
@@ -88,9 +87,7 @@ final class QueueState implements QueueView {
     }
 
     @Override
-    public long getControlVersion() {
-        return controlLog.version();
-    }
+    public ControlState getControls() { return controls; }
 
     @Override
     public Collection<PendingChange> getPendingChanges() {
@@ -145,10 +142,7 @@ final class QueueState implements QueueView {
         return finalCounts.getOrDefault(state, 0L);
     }
 
-    @Override
-    public @Nullable LandingPause getLandingPause() {
-        return landingPause;
-    }
+    
 
     @Override
     public MainlineView getMainline() {

@@ -207,7 +207,7 @@ public final class QueueStateMachine implements SubmissionView {
 
         @Override
         public void visit(Command.Control control) throws CommandRejectedException {
-            control.accept(controls);
+            controls.applyControl(control);
         }
     }
 }

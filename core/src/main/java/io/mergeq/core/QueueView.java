@@ -20,7 +20,9 @@ public interface QueueView extends SequenceIndex {
     int getRulesVersion();
 
     /** Returns the number of {@link Command.ApplyControl} commands that took effect. */
-    long getControlVersion();
+    default long getControlVersion() { return getControls().version(); }
+
+ControlState getControls();
 
     /** Returns the sequence number of the next change that is accepted or released. */
     long getNextSequence();
@@ -48,8 +50,7 @@ public interface QueueView extends SequenceIndex {
     /** Returns the number of changes that ended in {@code state}. */
     long getFinalCount(FinalState state);
 
-    @Nullable
-    LandingPause getLandingPause();
+    default @Nullable LandingPause getLandingPause() { return getControls().landingPause(); }
 
     default boolean isLandingPausedFor(PendingChange change) {
         LandingPause pause = getLandingPause();

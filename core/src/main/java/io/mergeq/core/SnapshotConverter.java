@@ -37,14 +37,13 @@ final class SnapshotConverter {
         return new QueueSnapshot(
                 state.rulesVersion,
                 state.initialized,
-                state.controlLog,
+                state.controls,
                 state.timeMs,
                 state.nextSequence,
                 state.nextBuildId,
                 state.lastConclusiveResultAtMs,
                 state.ledger.getBudget(),
                 Map.copyOf(state.finalCounts),
-                state.landingPause,
                 state.ledger.getSessions(),
                 List.copyOf(state.closedSessions),
                 List.copyOf(state.ledger.getDrainedWorkers()),
@@ -57,13 +56,12 @@ final class SnapshotConverter {
     static QueueState restoreState(QueueSnapshot snapshot, ChangeHistory history) {
         QueueState state = new QueueState(history, snapshot.rulesVersion());
         state.initialized = snapshot.initialized();
-        state.controlLog = snapshot.controlLog();
+        state.controls = snapshot.controls();
         state.timeMs = snapshot.timeMs();
         state.nextSequence = snapshot.nextSequence();
         state.nextBuildId = snapshot.nextBuildId();
         state.lastConclusiveResultAtMs = snapshot.lastConclusiveResultAtMs();
         state.finalCounts.putAll(snapshot.finalCounts());
-        state.landingPause = snapshot.landingPause();
         state.mainline.restoreSnapshot(snapshot.mainline());
         state.ledger.setBudget(snapshot.budget());
         snapshot.drainedWorkers().forEach(name -> state.ledger.setWorkerDrained(name, true));

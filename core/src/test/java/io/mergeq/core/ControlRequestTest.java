@@ -37,12 +37,12 @@ class ControlRequestTest {
 
     @Test
     void rejectsVersionsOutsideTheRetainedRange() {
-        for (int version = 0; version <= ControlLog.MAX_REQUEST_COUNT; version++) {
+        for (int version = 0; version <= ControlState.MAX_REQUEST_COUNT; version++) {
             applyControl(new Command.SetBudget(version, "ada"), version);
         }
 
         assertStale(applyControl(PAUSE, 0));
-        assertStale(applyControl(PAUSE, ControlLog.MAX_REQUEST_COUNT + 2));
+        assertStale(applyControl(PAUSE, ControlState.MAX_REQUEST_COUNT + 2));
         assertThat(applyControl(PAUSE, 1).rejection()).isNull();
     }
 

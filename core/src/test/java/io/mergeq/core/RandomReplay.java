@@ -1,5 +1,6 @@
 package io.mergeq.core;
 
+import java.util.Map;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -12,6 +13,7 @@ import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ import java.util.zip.CRC32;
  */
 final class RandomReplay {
     private static final int STEP_COUNT = 500;
+private static final Pattern CONTROL_EVENT = Pattern.compile("ControlApplied\\[control=(\\w+)(\\[.*?])]");
+private static final Map<String, String> RELEASED_EVENT_NAMES = Map.of("SetBudget", "BudgetChanged", "PauseLanding", "LandingPaused", "ResumeLanding", "LandingResumed", "SetWorkerDrained", "WorkerDrainChanged", "SetChangeUrgent", "UrgencyChanged");
 
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V1);
@@ -168,7 +172,8 @@ final class RandomReplay {
 
     /** Omits the fields that the first release lacks, unless they differ from their defaults. */
     private void describeValue(String text) {
-        output.accept(text.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
+        String renamed = CONTROL_EVENT.matcher(text).replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
+output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
                 .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
                 .replace(", submitter=null", "")
                 .replace(", checkTargets=[]]", "]"));

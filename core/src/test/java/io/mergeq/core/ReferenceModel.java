@@ -70,12 +70,7 @@ final class ReferenceModel {
             quarantinedWorkers.remove(reinstated.workerName());
         } else if (event instanceof QueueEvent.ChangeMoved moved) {
             applyMove(moved);
-        } else if (event instanceof QueueEvent.UrgencyChanged urgency) {
-            urgentChanges.remove(urgency.change());
-            if (urgency.urgent()) {
-                urgentChanges.add(urgency.change());
-            }
-        } else if (event instanceof QueueEvent.BuildFunded funded) {
+        } else if (event instanceof QueueEvent.ControlApplied applied) { applyControl(applied.control()); } else if (event instanceof QueueEvent.BuildFunded funded) {
             checkFunding(funded.build());
         } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
             assertThat(runningBuilds.remove(cancel.build().id()))
@@ -92,13 +87,13 @@ final class ReferenceModel {
             checkVerdict(resolved.outcome().spec(), resolved.outcome().verdict());
         } else if (event instanceof QueueEvent.QueueInitialized initialized) {
             budget = initialized.budget();
-        } else if (event instanceof QueueEvent.BudgetChanged changed) {
-            budget = changed.budget();
-        } else if (event instanceof QueueEvent.LandingPaused || event instanceof QueueEvent.LandingResumed) {
-            paused = event instanceof QueueEvent.LandingPaused;
-            pauseAllowsUrgent = event instanceof QueueEvent.LandingPaused pause && pause.allowUrgent();
-        }
-    }
+        } }
+
+private void applyControl(Command.Control control) {
+if (control instanceof Command.SetBudget changed) { budget = changed.budget();
+} else if (control instanceof Command.SetChangeUrgent urgency) { urgentChanges.remove(urgency.change()); if (urgency.urgent()) { urgentChanges.add(urgency.change()); }
+} else if (control instanceof Command.PauseLanding || control instanceof Command.ResumeLanding) { paused = control instanceof Command.PauseLanding;
+pauseAllowsUrgent = control instanceof Command.PauseLanding pause && pause.allowUrgent(); } }
 
     /** Checks the invariants that hold between transitions. */
     void checkInvariants(QueueView queue) {

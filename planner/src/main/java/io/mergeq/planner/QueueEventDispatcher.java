@@ -1,5 +1,6 @@
 package io.mergeq.planner;
 
+import io.mergeq.core.Command;
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.AttributionEventVisitor;
 import io.mergeq.core.MainlineEvent;
@@ -48,9 +49,8 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     }
 
     @Override
-    public void visit(QueueEvent.UrgencyChanged event) {
-        observer.observeUpdate(event.change());
-    }
+    public void visit(QueueEvent.ControlApplied event) { if (event.control() instanceof Command.SetChangeUrgent urgency) {
+        observer.observeUpdate(urgency.change());} }
 
     @Override
     public void visit(MainlineEvent event) {
@@ -111,17 +111,13 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     @Override
     public void visit(QueueEvent.SessionClosed event) {}
 
-    @Override
-    public void visit(QueueEvent.BudgetChanged event) {}
+    
 
-    @Override
-    public void visit(QueueEvent.LandingPaused event) {}
+    
 
-    @Override
-    public void visit(QueueEvent.LandingResumed event) {}
+    
 
-    @Override
-    public void visit(QueueEvent.WorkerDrainChanged event) {}
+    
 
     @Override
     public void visit(MainlineEvent.MainlineUpdated event) {}

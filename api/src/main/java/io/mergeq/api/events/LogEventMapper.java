@@ -1,5 +1,6 @@
 package io.mergeq.api.events;
 
+import io.mergeq.core.Command;
 import io.mergeq.api.ApiJson;
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.MainlineEvent;
@@ -21,7 +22,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates log events from the state machine's events, and from other log events. */
-final class LogEventMapper implements QueueEventVisitor {
+final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor<RuntimeException> {
     private final SequenceIndex index;
     private @Nullable LogEvent result;
 
@@ -90,8 +91,10 @@ final class LogEventMapper implements QueueEventVisitor {
         result = new LogEvent.QueueInitialized(initialized.budget());
     }
 
-    @Override
-    public void visit(QueueEvent.BudgetChanged changed) {
+    @Override public void visit(QueueEvent.ControlApplied applied) { applied.control().accept(this); }
+
+@Override
+    public void visit(Command.SetBudget changed) {
         result = new LogEvent.BudgetChanged(changed.budget(), changed.actor());
     }
 
@@ -114,17 +117,17 @@ final class LogEventMapper implements QueueEventVisitor {
     }
 
     @Override
-    public void visit(QueueEvent.LandingPaused paused) {
+    public void visit(Command.PauseLanding paused) {
         result = new LogEvent.LandingPaused(paused.reason(), paused.actor(), paused.allowUrgent() ? true : null);
     }
 
     @Override
-    public void visit(QueueEvent.LandingResumed resumed) {
+    public void visit(Command.ResumeLanding resumed) {
         result = new LogEvent.LandingResumed(resumed.actor());
     }
 
     @Override
-    public void visit(QueueEvent.WorkerDrainChanged changed) {
+    public void visit(Command.SetWorkerDrained changed) {
         result = new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
     }
 
@@ -134,7 +137,7 @@ final class LogEventMapper implements QueueEventVisitor {
     }
 
     @Override
-    public void visit(QueueEvent.UrgencyChanged changed) {
+    public void visit(Command.SetChangeUrgent changed) {
         result = new LogEvent.UrgencyChanged(changed.change().value(), changed.urgent(), changed.actor());
     }
 

@@ -1,5 +1,6 @@
 package io.mergeq.api.events;
 
+import io.mergeq.core.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,10 +62,10 @@ class LogEntryTest {
             new QueueEvent.SessionOpened(SESSION),
             new QueueEvent.SessionSuspicionChanged(SESSION),
             new QueueEvent.SessionClosed(SESSION),
-            new QueueEvent.BudgetChanged(9, "admin"),
-            new QueueEvent.LandingPaused("release", "admin", false),
-            new QueueEvent.LandingResumed("admin"),
-            new QueueEvent.LandingPaused("incident", "admin", true),
+            new QueueEvent.ControlApplied(new Command.SetBudget(9, "admin")),
+            new QueueEvent.ControlApplied(new Command.PauseLanding("release", "admin", false)),
+            new QueueEvent.ControlApplied(new Command.ResumeLanding("admin")),
+            new QueueEvent.ControlApplied(new Command.PauseLanding("incident", "admin", true)),
             new QueueEvent.ChangeMoved(CHANGE.id(), CHANGE.parent()),
             new MainlineEvent.MainlineUpdated(
                     new MainlineUpdate("c0", "c1", true, List.of("t"), false, MEMBERS, List.of())),
@@ -75,8 +76,8 @@ class LogEntryTest {
             new MainlineEvent.BuildsInvalidated(CHANGE.id()),
             new MainlineEvent.ChangeHeld(CHANGE.id(), HoldReason.MAINLINE_BROKEN),
             new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),
-            new QueueEvent.WorkerDrainChanged("w", true, "admin"),
-            new QueueEvent.UrgencyChanged(CHANGE.id(), true, "admin"));
+            new QueueEvent.ControlApplied(new Command.SetWorkerDrained("w", true, "admin")),
+            new QueueEvent.ControlApplied(new Command.SetChangeUrgent(CHANGE.id(), true, "admin")));
 
     @Test
     void roundTripsEveryQueueEvent() throws IOException {

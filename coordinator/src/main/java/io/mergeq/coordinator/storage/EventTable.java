@@ -44,7 +44,7 @@ final class EventTable {
             sequence++;
             byte[] value = EventCodec.encodeEvent(transition.timeMs(), event);
             rows.add(Map.entry(HistoryKeys.EVENTS.createKey(sequence), value));
-            if (isControlEvent(event)) {
+            if (event instanceof QueueEvent.ControlApplied) {
                 rows.add(Map.entry(HistoryKeys.CONTROL_EVENTS.createKey(sequence), value));
             }
         }
@@ -142,11 +142,5 @@ final class EventTable {
         return change.outcome();
     }
 
-    private static boolean isControlEvent(QueueEvent event) {
-        return event instanceof QueueEvent.BudgetChanged
-                || event instanceof QueueEvent.LandingPaused
-                || event instanceof QueueEvent.LandingResumed
-                || event instanceof QueueEvent.WorkerDrainChanged
-                || event instanceof QueueEvent.UrgencyChanged;
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.core.Command;
+import io.mergeq.core.RulesVersion;
 import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +69,7 @@ class ControlRoutesTest {
 
     @Test
     void urgentChangesAreListedFirstAcrossPages() {
+server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V2));
         ControlClient administrator = server.createClient("admin").getControls();
         Stream.of("a", "b", "c").forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "t")));
 

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
+import io.mergeq.core.Command;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.core.QueueEvent;
@@ -19,7 +20,7 @@ final class BudgetInvariant implements Invariant {
     public void checkCommittedEvent(QueueEvent event) {
         if (event instanceof QueueEvent.QueueInitialized initialized) {
             requestedBudget = initialized.budget();
-        } else if (event instanceof QueueEvent.BudgetChanged changed) {
+        } else if (event instanceof QueueEvent.ControlApplied applied && applied.control() instanceof Command.SetBudget changed) {
             requestedBudget = changed.budget();
         }
     }

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.storage;
 
+import io.mergeq.core.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,8 +103,8 @@ class HistoryReaderTest {
             assertThat(oldestPage.items())
                     .extracting(LoggedEvent::event)
                     .containsExactly(
-                            new QueueEvent.LandingResumed("admin"),
-                            new QueueEvent.LandingPaused("release", "admin", false));
+                            new QueueEvent.ControlApplied(new Command.ResumeLanding("admin")),
+                            new QueueEvent.ControlApplied(new Command.PauseLanding("release", "admin", false)));
             assertThat(oldestPage.nextCursor()).isNull();
         }
     }

@@ -8,7 +8,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.protocol.storage.ChangeCodec;
+import io.mergeq.protocol.storage.Mappers;
 import io.mergeq.protocol.storage.TypesProto;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -94,7 +94,7 @@ public final class CoordinatorMessageCodec {
         return changes.stream()
                 .map(change -> SessionProto.BuildRequest.TreeChange.newBuilder()
                         .setId(change.id().value())
-                        .setPayload(ChangeCodec.encodePayload(change.payload()))
+                        .setPayload(Mappers.PAYLOAD.encodeValue(change.payload()))
                         .build())
                 .toList();
     }
@@ -102,7 +102,7 @@ public final class CoordinatorMessageCodec {
     private static List<BuildRequest.TreeChange> decodeChanges(List<SessionProto.BuildRequest.TreeChange> messages) {
         return messages.stream()
                 .map(change -> new BuildRequest.TreeChange(
-                        new ChangeId(change.getId()), ChangeCodec.decodePayload(change.getPayload())))
+                        new ChangeId(change.getId()), Mappers.PAYLOAD.decodeMessage(change.getPayload())))
                 .toList();
     }
 }

@@ -2,7 +2,7 @@ package io.mergeq.protocol.session;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.SessionId;
-import io.mergeq.protocol.storage.BuildCodec;
+import io.mergeq.protocol.storage.Mappers;
 import java.util.List;
 
 /** Converts a {@link WorkerMessage} to and from protobuf. */
@@ -22,7 +22,7 @@ public final class WorkerMessageCodec {
         } else if (message instanceof WorkerMessage.ReportBuild report) {
             builder.getReportBuildBuilder()
                     .setBuildId(report.build().value())
-                    .setReport(BuildCodec.encodeReport(report.report()));
+                    .setReport(Mappers.BUILD_REPORT.encodeValue(report.report()));
         } else if (message instanceof WorkerMessage.CloseSession close) {
             builder.getCloseSessionBuilder().setShutdown(close.shutdown());
         }
@@ -47,7 +47,7 @@ public final class WorkerMessageCodec {
                 new WorkerMessage.ReportBuild(
                         session,
                         new BuildId(message.getReportBuild().getBuildId()),
-                        BuildCodec.decodeReport(message.getReportBuild().getReport()));
+                        Mappers.BUILD_REPORT.decodeMessage(message.getReportBuild().getReport()));
             case CLOSE_SESSION ->
                 new WorkerMessage.CloseSession(
                         session, message.getCloseSession().getShutdown());

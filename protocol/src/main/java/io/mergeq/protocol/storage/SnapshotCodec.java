@@ -29,6 +29,8 @@ import java.util.stream.Collectors;
  */
 public final class SnapshotCodec {
     private static final int READ_BUFFER_BYTES = 64 << 10;
+private static final MessageMapper<QueueSnapshot, SnapshotProto.QueueSnapshot> SNAPSHOT = Mappers.createFactory().createMapper(QueueSnapshot.class, SnapshotProto.QueueSnapshot.getDefaultInstance());
+private static final MessageMapper<QueueSnapshot.Change, SnapshotProto.QueueSnapshot.Change> CHANGE = Mappers.createFactory().createMapper(QueueSnapshot.Change.class, SnapshotProto.QueueSnapshot.Change.getDefaultInstance());
 
     private SnapshotCodec() {}
 
@@ -37,9 +39,9 @@ public final class SnapshotCodec {
         var changeParts = Iterables.transform(
                 snapshot.changes(),
                 change -> SnapshotProto.QueueSnapshot.newBuilder()
-                        .addChanges(encodeChange(change))
+                        .addChanges(CHANGE.encodeValue(change))
                         .build());
-        Envelope.writeMessageParts(Iterables.concat(List.of(encodeOtherFields(snapshot)), changeParts), output);
+        Envelope.writeMessageParts(Iterables.concat(List.of(SNAPSHOT.encodeValue(withChanges(snapshot, List.of()))), changeParts), output);
     }
 
     /** Reads a snapshot, or throws a {@link StoredFormatException} that names {@code sourceName}. */
@@ -50,118 +52,20 @@ public final class SnapshotCodec {
             CodedInputStream input = CodedInputStream.newInstance(stream, READ_BUFFER_BYTES);
             for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
                 if (WireFormat.getTagFieldNumber(tag) == SnapshotProto.QueueSnapshot.CHANGES_FIELD_NUMBER) {
-                    changes.add(decodeChange(SnapshotProto.QueueSnapshot.Change.parseFrom(input.readByteArray())));
+                    changes.add(CHANGE.decodeMessage(SnapshotProto.QueueSnapshot.Change.parseFrom(input.readByteArray())));
                 } else {
                     otherFields.mergeFieldFrom(tag, input);
                 }
                 // The stream otherwise refuses input beyond 2 GiB.
                 input.resetSizeCounter();
             }
-            return decodeSnapshot(
-                    SnapshotProto.QueueSnapshot.parseFrom(otherFields.build().toByteArray()), List.copyOf(changes));
+            var message = SnapshotProto.QueueSnapshot.newBuilder().setRulesVersion(RulesVersion.V1).mergeFrom(otherFields.build().toByteString());
+return withChanges(SNAPSHOT.decodeMessage(message.build()), changes);
         } catch (InvalidProtocolBufferException exception) {
             throw new StoredFormatException(sourceName + " is corrupt: " + exception.getMessage(), exception);
         }
     }
 
-    private static SnapshotProto.QueueSnapshot encodeOtherFields(QueueSnapshot snapshot) {
-        var message = SnapshotProto.QueueSnapshot.newBuilder()
-                .setQueueInitialized(snapshot.initialized())
-                .setControlVersion(snapshot.controlLog().version())
-                .addAllRecentControls(snapshot.controlLog().recentRequests().stream()
-                        .map(CommandCodec::encodeControl)
-                        .toList())
-                .setTimeMs(snapshot.timeMs())
-                .setNextSequence(snapshot.nextSequence())
-                .setNextBuildId(snapshot.nextBuildId())
-                .setLastConclusiveResultAtMs(snapshot.lastConclusiveResultAtMs())
-                .setBudget(snapshot.budget())
-                .setMainline(MainlineCodec.encodeSnapshot(snapshot.mainline()))
-                .addAllDrainedWorkers(snapshot.drainedWorkers())
-                .addAllOrphanedBuilds(BuildCodec.encodeRecords(snapshot.orphanedBuilds()));
-        message.setRulesVersion(snapshot.rulesVersion());
-        new TreeMap<>(snapshot.finalCounts())
-                .forEach((state, count) -> message.addFinalCountsBuilder()
-                        .setState(EnumCodec.convertEnum(state, SnapshotProto.QueueSnapshot.FinalCount.State.class))
-                        .setCount(count));
-        if (!snapshot.attribution().equals(AttributionSnapshot.EMPTY)) {
-            message.setAttribution(AttributionSnapshotCodec.encodeSnapshot(snapshot.attribution()));
-        }
-        LandingPause pause = snapshot.landingPause();
-        if (pause != null) {
-            message.getLandingPauseBuilder()
-                    .setActor(pause.actor())
-                    .setReason(pause.reason())
-                    .setPausedAtMs(pause.pausedAtMs())
-                    .setAllowUrgent(pause.allowUrgent());
-        }
-        snapshot.sessions().forEach(session -> message.addSessions(BuildCodec.encodeSession(session)));
-        snapshot.closedSessions().forEach(session -> message.addClosedSessions(session.value()));
-        return message.build();
-    }
-
-    private static QueueSnapshot decodeSnapshot(
-            SnapshotProto.QueueSnapshot message, List<QueueSnapshot.Change> changes) {
-        Map<FinalState, Long> finalCounts = message.getFinalCountsList().stream()
-                .collect(Collectors.toUnmodifiableMap(
-                        count -> EnumCodec.convertEnum(count.getState(), FinalState.class),
-                        SnapshotProto.QueueSnapshot.FinalCount::getCount));
-        var pause = message.getLandingPause();
-        return new QueueSnapshot(
-                message.hasRulesVersion() ? message.getRulesVersion() : RulesVersion.V1,
-                message.getQueueInitialized(),
-                new ControlLog(
-                        message.getControlVersion(),
-                        message.getRecentControlsList().stream()
-                                .map(CommandCodec::decodeControl)
-                                .toList()),
-                message.getTimeMs(),
-                message.getNextSequence(),
-                message.getNextBuildId(),
-                message.getLastConclusiveResultAtMs(),
-                message.getBudget(),
-                finalCounts,
-                message.hasLandingPause()
-                        ? new LandingPause(
-                                pause.getActor(), pause.getReason(), pause.getPausedAtMs(), pause.getAllowUrgent())
-                        : null,
-                message.getSessionsList().stream()
-                        .map(BuildCodec::decodeSession)
-                        .toList(),
-                message.getClosedSessionsList().stream().map(SessionId::new).toList(),
-                List.copyOf(message.getDrainedWorkersList()),
-                MainlineCodec.decodeSnapshot(message.getMainline()),
-                AttributionSnapshotCodec.decodeSnapshot(message.getAttribution()),
-                changes,
-                BuildCodec.decodeRecords(message.getOrphanedBuildsList()));
-    }
-
-    private static SnapshotProto.QueueSnapshot.Change encodeChange(QueueSnapshot.Change change) {
-        var message = SnapshotProto.QueueSnapshot.Change.newBuilder()
-                .setSubmission(ChangeCodec.encodeSubmission(change.submission()))
-                .setSequence(change.sequence())
-                .setAcceptedAtMs(change.acceptedAtMs())
-                .setUrgent(change.urgent())
-                .setPrioritized(change.prioritized())
-                .addAllLandedReferrers(ChangeCodec.encodeIds(change.landedReferrers()))
-                .setFundedBuildCount(change.fundedBuildCount())
-                .addAllBuilds(BuildCodec.encodeRecords(change.builds()));
-        if (change.holdReason() != null) {
-            message.setHoldReason(EnumCodec.convertEnum(change.holdReason(), MainlineProto.HoldReason.class));
-        }
-        return message.build();
-    }
-
-    private static QueueSnapshot.Change decodeChange(SnapshotProto.QueueSnapshot.Change message) {
-        return new QueueSnapshot.Change(
-                ChangeCodec.decodeSubmission(message.getSubmission()),
-                message.getSequence(),
-                message.getAcceptedAtMs(),
-                message.getUrgent(),
-                message.hasHoldReason() ? EnumCodec.convertEnum(message.getHoldReason(), HoldReason.class) : null,
-                message.getFundedBuildCount(),
-                BuildCodec.decodeRecords(message.getBuildsList()),
-                message.getPrioritized(),
-                ChangeCodec.decodeIds(message.getLandedReferrersList()));
-    }
+private static QueueSnapshot withChanges(QueueSnapshot snapshot, List<QueueSnapshot.Change> changes) {
+return (QueueSnapshot) new RecordAccessor(QueueSnapshot.class).withComponent(snapshot, "changes", List.copyOf(changes)); }
 }

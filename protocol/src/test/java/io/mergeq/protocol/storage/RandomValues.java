@@ -1,5 +1,7 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.ChangeSpec;
 import java.lang.reflect.ParameterizedType;
@@ -39,7 +41,9 @@ final class RandomValues {
         if (valueClass == ChangeList.Sequences.class) {
             return ChangeList.ofSequences(
                     random.longs(random.nextInt(6), 0, 200_000).distinct().toArray());
-        } else if (valueClass.isEnum()) {
+        } else if (valueClass == Payload.class) {
+List<ChangeId> references = List.of(generateValue(ChangeId.class));
+return random.nextBoolean() ? new Payload(generateValue(String.class), generateValue(String.class), references) : new Payload(generateValue(String.class), generateValue(String.class), new byte[] {0, (byte) random.nextInt()}, references); } else if (valueClass.isEnum()) {
             return chooseElement(Arrays.asList(valueClass.getEnumConstants()));
         } else if (valueClass.isSealed()) {
             return generateObject(chooseElement(Arrays.asList(valueClass.getPermittedSubclasses())));

@@ -1,5 +1,8 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.SequenceIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,8 +57,19 @@ class StoredFormatTest {
 
     @Test
     void decodedDependencyListsShareTheirIds() {
-        assertThat(ChangeCodec.decodeIds(List.of("c1")).get(0))
-                .isSameAs(ChangeCodec.decodeIds(List.of("c0", "c1")).get(1));
+        var mapper = Mappers.createFactory().createMapper(BuildSpec.class, TypesProto.BuildSpec.getDefaultInstance());
+BuildSpec spec = mapper.decodeMessage(TypesProto.BuildSpec.newBuilder().setKind(TypesProto.BuildKind.HEDGE).addAssumesLandedIds("c1").addAssumesNotLandedIds("c1").build());
+SequenceIndex index = new InMemoryChangeHistory();
+
+assertThat(spec.assumesLanded().listIds(index).get(0)).isSameAs(spec.assumesNotLanded().listIds(index).get(0));
+}
+
+@Test
+void refusesToMapAComponentOrFieldWithoutCounterpart() {
+record Narrow(String oldCommit, String commit) {}
+record Wide(String change, String commit, int size) {}
+assertThatThrownBy(() -> new MapperFactory().createMapper(Wide.class, MainlineProto.LandingIntent.Member.getDefaultInstance())).hasMessageContaining("size");
+assertThatThrownBy(() -> new MapperFactory().createMapper(Narrow.class, MainlineProto.MainlineRewrite.getDefaultInstance())).hasMessageContaining("detected_at_ms");
     }
 
     @Property(seed = "1", tries = 200)

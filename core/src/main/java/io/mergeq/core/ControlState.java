@@ -1,29 +1,35 @@
 package io.mergeq.core;
 
+import io.mergeq.core.queue.LandingPause;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The latest control requests, against which a delayed or repeated one is recognized.
+ * The settings of the whole queue, and the latest control requests, against which a delayed or repeated one is recognized.
  *
  * @param version the number of requests ever applied
  * @param recentRequests the last of them, oldest first
  */
-public record ControlLog(long version, List<Command.ApplyControl> recentRequests) {
+public record ControlState(long version, List<Command.ApplyControl> recentRequests, @Nullable LandingPause landingPause) {
     static final int MAX_REQUEST_COUNT = 2_000;
-    static final ControlLog EMPTY = new ControlLog(0, List.of());
+    static final ControlState EMPTY = new ControlState(0, List.of(), null);
 
-    public ControlLog {
+    public ControlState {
         recentRequests = List.copyOf(recentRequests);
     }
 
-    ControlLog withRequest(Command.ApplyControl request) {
+    ControlState withRequest(Command.ApplyControl request) {
         int expiredCount = Math.max(0, recentRequests.size() + 1 - MAX_REQUEST_COUNT);
-        return new ControlLog(
+        return new ControlState(
                 version + 1,
                 Stream.concat(recentRequests.stream().skip(expiredCount), Stream.of(request))
-                        .toList());
-    }
+                        .toList(), landingPause); }
+
+ControlState withLandingPause(@Nullable LandingPause pause) { return new ControlState(version, recentRequests, pause); }
+
+/** Returns the same settings at a version of at least {@code minVersion}, at which every earlier request is stale. */
+ControlState withNewEpoch(long minVersion) { return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause); }
 
     /** Returns the requests applied since the version was {@code observedVersion}, or throws if some have expired. */
     List<Command.ApplyControl> getRequestsAfter(long observedVersion) throws CommandRejectedException {

@@ -1,0 +1,41 @@
+package io.mergeq.protocol.storage;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Message;
+import com.google.common.base.CaseFormat;
+import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.function.UnaryOperator;
+
+/** Converts a map with comparable keys to and from a sorted list of messages of the type of {@code defaultEntry}. */
+record MapMapping(Message defaultEntry, FieldsMapping keyMapping, FieldsMapping valueMapping) {
+    Object encodeMap(Object map) {
+        List<Message> entries = new ArrayList<>();
+        new TreeMap<Object, Object>((Map<?, ?>) map).forEach((key, value) -> {
+            Message.Builder entry = defaultEntry.newBuilderForType();
+            keyMapping.writeFields(key, entry);
+            valueMapping.writeFields(value, entry);
+            entries.add(entry.build());
+        });
+        return entries;
+    }
+
+    Object decodeMap(Object entries) {
+        return ((List<?>) entries).stream().map(Message.class::cast).collect(Collectors.toUnmodifiableMap(
+                entry -> Objects.requireNonNull(keyMapping.readFields(entry)), entry -> Objects.requireNonNull(valueMapping.readFields(entry))));
+    }
+}
