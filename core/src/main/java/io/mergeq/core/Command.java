@@ -219,18 +219,18 @@ public sealed interface Command {
 
     /** An operator's change of one setting. */
     sealed interface Control extends Command {
-/** Handles every type of control. A type without a handler does not compile. */
-interface Visitor<X extends Exception> {
-void visit(SetBudget command) throws X;
+        /** Handles every type of control. A type without a handler does not compile. */
+        interface Visitor<X extends Exception> {
+            void visit(SetBudget command) throws X;
 
-void visit(PauseLanding command) throws X;
+            void visit(PauseLanding command) throws X;
 
-void visit(ResumeLanding command) throws X;
+            void visit(ResumeLanding command) throws X;
 
-void visit(SetWorkerDrained command) throws X;
+            void visit(SetWorkerDrained command) throws X;
 
-void visit(SetChangeUrgent command) throws X;
-}
+            void visit(SetChangeUrgent command) throws X;
+        }
 
         String actor();
 

@@ -38,9 +38,13 @@ final class ControlManager implements Command.Control.Visitor<CommandRejectedExc
             }
         }
         applyControl(request.control());
-state.controls = state.controls.withRequest(request); }
+        state.controls = state.controls.withRequest(request);
+    }
 
-void applyControl(Command.Control control) throws CommandRejectedException { control.accept(this); state.events.add(new QueueEvent.ControlApplied(control)); }
+    void applyControl(Command.Control control) throws CommandRejectedException {
+        control.accept(this);
+        state.events.add(new QueueEvent.ControlApplied(control));
+    }
 
     @Override
     public void visit(Command.SetBudget command) throws CommandRejectedException {
@@ -49,7 +53,8 @@ void applyControl(Command.Control control) throws CommandRejectedException { con
 
     @Override
     public void visit(Command.PauseLanding command) {
-        state.controls = state.controls.withLandingPause(new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent()));
+        state.controls = state.controls.withLandingPause(
+                new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent()));
         state.graph.getChanges().stream()
                 .takeWhile(PendingChange::isPrioritized)
                 .forEach(verdicts::scheduleEvaluation);
@@ -74,8 +79,7 @@ void applyControl(Command.Control control) throws CommandRejectedException { con
 
     @Override
     public void visit(Command.SetChangeUrgent command) throws CommandRejectedException {
-        verdicts.getMoves()
-                .setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent());
+        verdicts.getMoves().setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent());
     }
 
     private void applyBudget(int budget) throws CommandRejectedException {

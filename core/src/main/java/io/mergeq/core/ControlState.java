@@ -1,9 +1,9 @@
 package io.mergeq.core;
 
 import io.mergeq.core.queue.LandingPause;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of the whole queue, and the latest control requests, against which a delayed or repeated one is recognized.
@@ -11,7 +11,10 @@ import java.util.stream.Stream;
  * @param version the number of requests ever applied
  * @param recentRequests the last of them, oldest first
  */
-public record ControlState(long version, List<Command.ApplyControl> recentRequests, @Nullable LandingPause landingPause) {
+public record ControlState(
+        long version,
+        List<Command.ApplyControl> recentRequests,
+        @Nullable LandingPause landingPause) {
     static final int MAX_REQUEST_COUNT = 2_000;
     static final ControlState EMPTY = new ControlState(0, List.of(), null);
 
@@ -24,12 +27,18 @@ public record ControlState(long version, List<Command.ApplyControl> recentReques
         return new ControlState(
                 version + 1,
                 Stream.concat(recentRequests.stream().skip(expiredCount), Stream.of(request))
-                        .toList(), landingPause); }
+                        .toList(),
+                landingPause);
+    }
 
-ControlState withLandingPause(@Nullable LandingPause pause) { return new ControlState(version, recentRequests, pause); }
+    ControlState withLandingPause(@Nullable LandingPause pause) {
+        return new ControlState(version, recentRequests, pause);
+    }
 
-/** Returns the same settings at a version of at least {@code minVersion}, at which every earlier request is stale. */
-ControlState withNewEpoch(long minVersion) { return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause); }
+    /** Returns the same settings at a version of at least {@code minVersion}, at which every earlier request is stale. */
+    ControlState withNewEpoch(long minVersion) {
+        return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause);
+    }
 
     /** Returns the requests applied since the version was {@code observedVersion}, or throws if some have expired. */
     List<Command.ApplyControl> getRequestsAfter(long observedVersion) throws CommandRejectedException {

@@ -1,6 +1,5 @@
 package io.mergeq.core;
 
-import io.mergeq.core.queue.LandingPause;
 import static io.mergeq.core.Rejection.Reason.INSUFFICIENT_EVIDENCE;
 import static io.mergeq.core.Rejection.Reason.INVALID_ARGUMENT;
 import static io.mergeq.core.Rejection.Reason.STALE_MAINLINE;
@@ -12,6 +11,7 @@ import io.mergeq.core.mainline.MainlineRewrite;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.Verdict;
 import java.util.HashSet;
 import java.util.List;
@@ -98,8 +98,7 @@ final class LandingManager implements MainlineCommandVisitor<CommandRejectedExce
     private void beginLanding(LandingIntent intent) throws CommandRejectedException {
         requireIdleMainline(intent.baseCommit());
         LandingPause pause = state.getLandingPause();
-if ((pause != null && !pause.allowUrgent())
-                || intent.members().isEmpty()) {
+        if ((pause != null && !pause.allowUrgent()) || intent.members().isEmpty()) {
             throw new CommandRejectedException(INVALID_ARGUMENT, "landing is paused, or the intent has no members");
         }
         Set<PendingChange> earlierMembers = new HashSet<>();

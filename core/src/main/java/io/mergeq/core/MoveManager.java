@@ -89,7 +89,8 @@ final class MoveManager {
         for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
             if (change.urgent) {
                 setUrgent(change, false);
-state.events.add(new QueueEvent.ControlApplied(new Command.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
+                state.events.add(new QueueEvent.ControlApplied(
+                        new Command.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
             }
             worklist.addAll(change.pendingChildren);
         }

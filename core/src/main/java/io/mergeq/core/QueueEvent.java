@@ -101,13 +101,9 @@ public sealed interface QueueEvent {
     }
 
     record ControlApplied(Command.Control control) implements QueueEvent {
-@Override public void accept(QueueEventVisitor visitor) { visitor.visit(this); } }
-
-    
-
-    
-
-    
-
-    
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
 }

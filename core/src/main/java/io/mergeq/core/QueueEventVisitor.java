@@ -24,14 +24,6 @@ public interface QueueEventVisitor {
 
     void visit(QueueEvent.ControlApplied event);
 
-    
-
-    
-
-    
-
-    
-
     void visit(MainlineEvent event);
 
     void visit(AttributionEvent event);

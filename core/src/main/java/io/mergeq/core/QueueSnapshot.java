@@ -9,7 +9,6 @@ import io.mergeq.core.mainline.MainlineSnapshot;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.Submission;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,7 @@ public record QueueSnapshot(
         long lastConclusiveResultAtMs,
         int budget,
         Map<FinalState, Long> finalCounts,
-        
+
         List<WorkerSession> sessions,
         List<SessionId> closedSessions,
         List<String> drainedWorkers,
@@ -63,7 +62,6 @@ public record QueueSnapshot(
                 lastConclusiveResultAtMs,
                 budget,
                 finalCounts,
-                
                 sessions,
                 List.of(),
                 drainedWorkers,

@@ -9,7 +9,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.core.queue.Verdict;
@@ -55,8 +54,6 @@ final class QueueState implements QueueView {
     long nextBuildId = 1;
     long lastConclusiveResultAtMs;
 
-    
-
     QueueState(ChangeHistory history, int rulesVersion) {
         this.history = history;
         raiseRulesVersion(rulesVersion);
@@ -87,7 +84,9 @@ final class QueueState implements QueueView {
     }
 
     @Override
-    public ControlState getControls() { return controls; }
+    public ControlState getControls() {
+        return controls;
+    }
 
     @Override
     public Collection<PendingChange> getPendingChanges() {
@@ -141,8 +140,6 @@ final class QueueState implements QueueView {
     public long getFinalCount(FinalState state) {
         return finalCounts.getOrDefault(state, 0L);
     }
-
-    
 
     @Override
     public MainlineView getMainline() {

@@ -20,9 +20,11 @@ public interface QueueView extends SequenceIndex {
     int getRulesVersion();
 
     /** Returns the number of {@link Command.ApplyControl} commands that took effect. */
-    default long getControlVersion() { return getControls().version(); }
+    default long getControlVersion() {
+        return getControls().version();
+    }
 
-ControlState getControls();
+    ControlState getControls();
 
     /** Returns the sequence number of the next change that is accepted or released. */
     long getNextSequence();
@@ -50,7 +52,9 @@ ControlState getControls();
     /** Returns the number of changes that ended in {@code state}. */
     long getFinalCount(FinalState state);
 
-    default @Nullable LandingPause getLandingPause() { return getControls().landingPause(); }
+    default @Nullable LandingPause getLandingPause() {
+        return getControls().landingPause();
+    }
 
     default boolean isLandingPausedFor(PendingChange change) {
         LandingPause pause = getLandingPause();

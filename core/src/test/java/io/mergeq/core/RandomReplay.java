@@ -1,6 +1,5 @@
 package io.mergeq.core;
 
-import java.util.Map;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -13,9 +12,10 @@ import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 
@@ -25,8 +25,18 @@ import java.util.zip.CRC32;
  */
 final class RandomReplay {
     private static final int STEP_COUNT = 500;
-private static final Pattern CONTROL_EVENT = Pattern.compile("ControlApplied\\[control=(\\w+)(\\[.*?])]");
-private static final Map<String, String> RELEASED_EVENT_NAMES = Map.of("SetBudget", "BudgetChanged", "PauseLanding", "LandingPaused", "ResumeLanding", "LandingResumed", "SetWorkerDrained", "WorkerDrainChanged", "SetChangeUrgent", "UrgencyChanged");
+    private static final Pattern CONTROL_EVENT = Pattern.compile("ControlApplied\\[control=(\\w+)(\\[.*?])]");
+    private static final Map<String, String> RELEASED_EVENT_NAMES = Map.of(
+            "SetBudget",
+            "BudgetChanged",
+            "PauseLanding",
+            "LandingPaused",
+            "ResumeLanding",
+            "LandingResumed",
+            "SetWorkerDrained",
+            "WorkerDrainChanged",
+            "SetChangeUrgent",
+            "UrgencyChanged");
 
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V1);
@@ -172,8 +182,10 @@ private static final Map<String, String> RELEASED_EVENT_NAMES = Map.of("SetBudge
 
     /** Omits the fields that the first release lacks, unless they differ from their defaults. */
     private void describeValue(String text) {
-        String renamed = CONTROL_EVENT.matcher(text).replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
-output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
+        String renamed = CONTROL_EVENT
+                .matcher(text)
+                .replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
+        output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
                 .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
                 .replace(", submitter=null", "")
                 .replace(", checkTargets=[]]", "]"));

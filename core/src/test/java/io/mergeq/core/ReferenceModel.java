@@ -70,7 +70,9 @@ final class ReferenceModel {
             quarantinedWorkers.remove(reinstated.workerName());
         } else if (event instanceof QueueEvent.ChangeMoved moved) {
             applyMove(moved);
-        } else if (event instanceof QueueEvent.ControlApplied applied) { applyControl(applied.control()); } else if (event instanceof QueueEvent.BuildFunded funded) {
+        } else if (event instanceof QueueEvent.ControlApplied applied) {
+            applyControl(applied.control());
+        } else if (event instanceof QueueEvent.BuildFunded funded) {
             checkFunding(funded.build());
         } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
             assertThat(runningBuilds.remove(cancel.build().id()))
@@ -87,13 +89,22 @@ final class ReferenceModel {
             checkVerdict(resolved.outcome().spec(), resolved.outcome().verdict());
         } else if (event instanceof QueueEvent.QueueInitialized initialized) {
             budget = initialized.budget();
-        } }
+        }
+    }
 
-private void applyControl(Command.Control control) {
-if (control instanceof Command.SetBudget changed) { budget = changed.budget();
-} else if (control instanceof Command.SetChangeUrgent urgency) { urgentChanges.remove(urgency.change()); if (urgency.urgent()) { urgentChanges.add(urgency.change()); }
-} else if (control instanceof Command.PauseLanding || control instanceof Command.ResumeLanding) { paused = control instanceof Command.PauseLanding;
-pauseAllowsUrgent = control instanceof Command.PauseLanding pause && pause.allowUrgent(); } }
+    private void applyControl(Command.Control control) {
+        if (control instanceof Command.SetBudget changed) {
+            budget = changed.budget();
+        } else if (control instanceof Command.SetChangeUrgent urgency) {
+            urgentChanges.remove(urgency.change());
+            if (urgency.urgent()) {
+                urgentChanges.add(urgency.change());
+            }
+        } else if (control instanceof Command.PauseLanding || control instanceof Command.ResumeLanding) {
+            paused = control instanceof Command.PauseLanding;
+            pauseAllowsUrgent = control instanceof Command.PauseLanding pause && pause.allowUrgent();
+        }
+    }
 
     /** Checks the invariants that hold between transitions. */
     void checkInvariants(QueueView queue) {

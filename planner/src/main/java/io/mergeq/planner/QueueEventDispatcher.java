@@ -1,8 +1,8 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.Command;
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.AttributionEventVisitor;
+import io.mergeq.core.Command;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.MainlineEventVisitor;
 import io.mergeq.core.QueueEvent;
@@ -49,8 +49,11 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     }
 
     @Override
-    public void visit(QueueEvent.ControlApplied event) { if (event.control() instanceof Command.SetChangeUrgent urgency) {
-        observer.observeUpdate(urgency.change());} }
+    public void visit(QueueEvent.ControlApplied event) {
+        if (event.control() instanceof Command.SetChangeUrgent urgency) {
+            observer.observeUpdate(urgency.change());
+        }
+    }
 
     @Override
     public void visit(MainlineEvent event) {
@@ -110,14 +113,6 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(QueueEvent.SessionClosed event) {}
-
-    
-
-    
-
-    
-
-    
 
     @Override
     public void visit(MainlineEvent.MainlineUpdated event) {}

@@ -1,11 +1,12 @@
 package io.mergeq.api.client;
 
-import io.mergeq.api.BudgetRequest;
+import io.mergeq.api.ControlEndpoint;
+import io.mergeq.api.ControlEndpoint.BudgetRequest;
+import io.mergeq.api.ControlEndpoint.PauseRequest;
+import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
-import io.mergeq.api.PauseRequest;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.TextChecks;
-import io.mergeq.api.UrgencyRequest;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,29 +24,29 @@ public final class ControlClient {
     }
 
     public QueueSummary pauseLanding(String reason) {
-        return sendControl("/v1/queue/pause", new PauseRequest(reason, null));
+        return applyControl(ControlEndpoint.PAUSE, "", new PauseRequest(reason, null));
     }
 
     public QueueSummary pauseLandingExceptUrgent(String reason) {
-        return sendControl("/v1/queue/pause", new PauseRequest(reason, true));
+        return applyControl(ControlEndpoint.PAUSE, "", new PauseRequest(reason, true));
     }
 
     public QueueSummary resumeLanding() {
-        return sendControl("/v1/queue/resume", Map.of());
+        return applyControl(ControlEndpoint.RESUME, "", Map.of());
     }
 
     public QueueSummary setBudget(int budget) {
-        return sendControl("/v1/queue/budget", new BudgetRequest(budget));
+        return applyControl(ControlEndpoint.BUDGET, "", new BudgetRequest(budget));
     }
 
     public QueueSummary setWorkerDrained(String name, boolean drained) {
         TextChecks.checkId("name", name);
-        return sendControl(
-                "/v1/workers/" + ApiRequest.encodeComponent(name) + (drained ? "/drain" : "/undrain"), Map.of());
+        return applyControl(drained ? ControlEndpoint.DRAIN : ControlEndpoint.UNDRAIN, name, Map.of());
     }
 
     public QueueSummary setChangeUrgent(String id, boolean urgent) {
-        return sendControl(QueueClient.getChangePath(id) + "/urgency", new UrgencyRequest(urgent));
+        TextChecks.checkId("id", id);
+        return applyControl(ControlEndpoint.URGENCY, id, new UrgencyRequest(urgent));
     }
 
     /** Returns the uses of controls, newest first. */
@@ -57,7 +58,9 @@ public final class ControlClient {
                 ControlPage.class);
     }
 
-    private QueueSummary sendControl(String path, Object body) {
+    /** Applies any control. {@code subject} is the value of the path parameter, if {@code endpoint} has one. */
+    public QueueSummary applyControl(ControlEndpoint endpoint, String subject, Object body) {
+        String path = endpoint.path.replaceFirst("\\{\\w+}", ApiRequest.encodeComponent(subject));
         long version = client.getQueueSummary().controlVersion();
         return transport.sendRequest(
                 ApiRequest.createPost(path, body).withParameter("control_version", version), QueueSummary.class);

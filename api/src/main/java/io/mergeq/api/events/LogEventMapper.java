@@ -1,8 +1,8 @@
 package io.mergeq.api.events;
 
-import io.mergeq.core.Command;
 import io.mergeq.api.ApiJson;
 import io.mergeq.core.AttributionEvent;
+import io.mergeq.core.Command;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueEventVisitor;
@@ -91,9 +91,12 @@ final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor
         result = new LogEvent.QueueInitialized(initialized.budget());
     }
 
-    @Override public void visit(QueueEvent.ControlApplied applied) { applied.control().accept(this); }
+    @Override
+    public void visit(QueueEvent.ControlApplied applied) {
+        applied.control().accept(this);
+    }
 
-@Override
+    @Override
     public void visit(Command.SetBudget changed) {
         result = new LogEvent.BudgetChanged(changed.budget(), changed.actor());
     }

@@ -9,7 +9,6 @@ import io.mergeq.api.ApiLimits;
 import io.mergeq.api.BatchSubmitRequest;
 import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.BranchSubmitRequest;
-import io.mergeq.api.BudgetRequest;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
@@ -17,12 +16,12 @@ import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.ControlEndpoint;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.MembershipDetail;
 import io.mergeq.api.NodeStatus;
-import io.mergeq.api.PauseRequest;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.RecoveryReport;
@@ -32,11 +31,10 @@ import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
-import io.mergeq.api.UrgencyRequest;
 import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.Operation.Parameter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Every route of a coordinator. The coordinator's {@code OpenApiTest} compares this list with the server. */
 final class Operations {
@@ -50,7 +48,7 @@ final class Operations {
             long.class,
             "The queue's control_version before the first attempt. With it, no attempt can undo a later request");
 
-    static final List<Operation> ALL = List.of(
+    private static final List<Operation> ALL_BUT_CONTROLS = List.of(
             createPost(
                     "/v1/branch-submissions",
                     "submitBranch",
@@ -153,12 +151,6 @@ final class Operations {
                             EVENT_CURSOR,
                             new Parameter("header", "Last-Event-ID", long.class, "Overrides cursor"))
                     .withMediaType("text/event-stream"),
-            createControl("/v1/queue/pause", "pauseLanding", "Pause landing", PauseRequest.class),
-            createControl("/v1/queue/resume", "resumeLanding", "Resume landing", null),
-            createControl("/v1/queue/budget", "setBudget", "Set the budget", BudgetRequest.class),
-            createControl("/v1/workers/{name}/drain", "drainWorker", "Give a worker no new builds", null),
-            createControl("/v1/workers/{name}/undrain", "undrainWorker", "Give a worker builds again", null),
-            createControl("/v1/changes/{id}/urgency", "setUrgency", "Set a change's urgency", UrgencyRequest.class),
             createGet(
                     "/v1/controls",
                     "listControls",
@@ -174,10 +166,20 @@ final class Operations {
                     .withMediaType("text/plain"),
             createGet("/openapi.json", "getOpenApi", "Read this description", Object.class));
 
+    static final List<Operation> ALL = Stream.concat(
+                    ALL_BUT_CONTROLS.stream(),
+                    Stream.of(ControlEndpoint.values()).map(Operations::createControl))
+            .toList();
+
     private Operations() {}
 
-    private static Operation createControl(String path, String id, String summary, @Nullable Class<?> requestType) {
+    private static Operation createControl(ControlEndpoint endpoint) {
         return createPost(
-                path, id, summary + " (administrators only)", requestType, QueueSummary.class, CONTROL_VERSION);
+                endpoint.path,
+                endpoint.operationId,
+                endpoint.summary + " (administrators only)",
+                endpoint.requestType,
+                QueueSummary.class,
+                CONTROL_VERSION);
     }
 }

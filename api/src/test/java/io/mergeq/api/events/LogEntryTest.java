@@ -1,10 +1,10 @@
 package io.mergeq.api.events;
 
-import io.mergeq.core.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergeq.core.Command;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.ledger.BuildId;

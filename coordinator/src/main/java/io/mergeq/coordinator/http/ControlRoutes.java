@@ -2,12 +2,13 @@ package io.mergeq.coordinator.http;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
-import io.mergeq.api.BudgetRequest;
+import io.mergeq.api.ControlEndpoint;
+import io.mergeq.api.ControlEndpoint.BudgetRequest;
+import io.mergeq.api.ControlEndpoint.PauseRequest;
+import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.ErrorCode;
-import io.mergeq.api.PauseRequest;
 import io.mergeq.api.QueueSummary;
-import io.mergeq.api.UrgencyRequest;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.LoggedEvent;
@@ -21,34 +22,34 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private static final int DEFAULT_PAGE_SIZE = 100;
 
     void registerRoutes(ApiRouter router) {
-        addControl(router, "/v1/queue/pause", call -> {
+        addControl(router, ControlEndpoint.PAUSE, call -> {
             PauseRequest request = call.readBody(PauseRequest.class);
             return new Command.PauseLanding(
                     request.reason(), call.getUserName(), Boolean.TRUE.equals(request.allowUrgent()));
         });
-        addControl(router, "/v1/queue/resume", call -> new Command.ResumeLanding(call.getUserName()));
+        addControl(router, ControlEndpoint.RESUME, call -> new Command.ResumeLanding(call.getUserName()));
         addControl(
                 router,
-                "/v1/queue/budget",
+                ControlEndpoint.BUDGET,
                 call -> new Command.SetBudget(call.readBody(BudgetRequest.class).budget(), call.getUserName()));
         addControl(
                 router,
-                "/v1/workers/{name}/drain",
+                ControlEndpoint.DRAIN,
                 call -> new Command.SetWorkerDrained(call.getWorkerName(), true, call.getUserName()));
         addControl(
                 router,
-                "/v1/workers/{name}/undrain",
+                ControlEndpoint.UNDRAIN,
                 call -> new Command.SetWorkerDrained(call.getWorkerName(), false, call.getUserName()));
         addControl(
                 router,
-                "/v1/changes/{id}/urgency",
+                ControlEndpoint.URGENCY,
                 call -> new Command.SetChangeUrgent(
                         call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
         router.addGet("/v1/controls", this::listControls);
     }
 
-    private void addControl(ApiRouter router, String path, Function<ApiCall, Command.Control> parser) {
-        router.addPost(path, call -> {
+    private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Command.Control> parser) {
+        router.addPost(endpoint.path, call -> {
             if (!call.isAdministrator()) {
                 throw new ApiException(
                         ErrorCode.PERMISSION_DENIED,

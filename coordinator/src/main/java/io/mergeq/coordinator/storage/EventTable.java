@@ -141,6 +141,4 @@ final class EventTable {
         }
         return change.outcome();
     }
-
-    
 }

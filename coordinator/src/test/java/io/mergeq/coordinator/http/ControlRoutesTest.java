@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.RulesVersion;
 import static io.mergeq.coordinator.http.ServerFixture.assertErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.client.ControlClient;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.Command;
+import io.mergeq.core.RulesVersion;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ class ControlRoutesTest {
 
     @Test
     void urgentChangesAreListedFirstAcrossPages() {
-server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V2));
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V2));
         ControlClient administrator = server.createClient("admin").getControls();
         Stream.of("a", "b", "c").forEach(id -> server.client.submitChange(ServerFixture.createRequest(id, "t")));
 

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.core.Command;
 import static com.google.common.base.Verify.verify;
 
+import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 
@@ -20,7 +20,8 @@ final class BudgetInvariant implements Invariant {
     public void checkCommittedEvent(QueueEvent event) {
         if (event instanceof QueueEvent.QueueInitialized initialized) {
             requestedBudget = initialized.budget();
-        } else if (event instanceof QueueEvent.ControlApplied applied && applied.control() instanceof Command.SetBudget changed) {
+        } else if (event instanceof QueueEvent.ControlApplied applied
+                && applied.control() instanceof Command.SetBudget changed) {
             requestedBudget = changed.budget();
         }
     }

@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import io.mergeq.core.queue.ChangeOutcome;

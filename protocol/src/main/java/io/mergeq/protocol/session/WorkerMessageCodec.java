@@ -47,7 +47,8 @@ public final class WorkerMessageCodec {
                 new WorkerMessage.ReportBuild(
                         session,
                         new BuildId(message.getReportBuild().getBuildId()),
-                        Mappers.BUILD_REPORT.decodeMessage(message.getReportBuild().getReport()));
+                        Mappers.BUILD_REPORT.decodeMessage(
+                                message.getReportBuild().getReport()));
             case CLOSE_SESSION ->
                 new WorkerMessage.CloseSession(
                         session, message.getCloseSession().getShutdown());

@@ -2,18 +2,29 @@ package io.mergeq.protocol.storage;
 
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
+
 /** Converts commands and their rejections to and from Protobuf messages. */
 public final class CommandCodec {
-    private static final MessageMapper<Command, LogProto.Command> COMMAND = Mappers.createFactory().createMapper(Command.class, LogProto.Command.getDefaultInstance());
-    private static final MessageMapper<Rejection, LogProto.Rejection> REJECTION = Mappers.createFactory().createMapper(Rejection.class, LogProto.Rejection.getDefaultInstance());
+    private static final MessageMapper<Command, LogProto.Command> COMMAND =
+            Mappers.createFactory().createMapper(Command.class, LogProto.Command.getDefaultInstance());
+    private static final MessageMapper<Rejection, LogProto.Rejection> REJECTION =
+            Mappers.createFactory().createMapper(Rejection.class, LogProto.Rejection.getDefaultInstance());
 
     private CommandCodec() {}
 
-    public static LogProto.Command encodeCommand(Command command) { return COMMAND.encodeValue(command); }
+    public static LogProto.Command encodeCommand(Command command) {
+        return COMMAND.encodeValue(command);
+    }
 
-    public static Command decodeCommand(LogProto.Command message) { return COMMAND.decodeMessage(message); }
+    public static Command decodeCommand(LogProto.Command message) {
+        return COMMAND.decodeMessage(message);
+    }
 
-    public static LogProto.Rejection encodeRejection(Rejection rejection) { return REJECTION.encodeValue(rejection); }
+    public static LogProto.Rejection encodeRejection(Rejection rejection) {
+        return REJECTION.encodeValue(rejection);
+    }
 
-    public static Rejection decodeRejection(LogProto.Rejection message) { return REJECTION.decodeMessage(message); }
+    public static Rejection decodeRejection(LogProto.Rejection message) {
+        return REJECTION.decodeMessage(message);
+    }
 }

@@ -1,20 +1,22 @@
 package io.mergeq.protocol.storage;
 
+import io.mergeq.core.Command;
+import io.mergeq.core.QueueEvent;
 import io.mergeq.core.ledger.BuildSpec;
-import java.nio.ByteBuffer;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
-import io.mergeq.core.Command;
-import java.util.function.Function;
+import java.nio.ByteBuffer;
 import java.util.List;
-import io.mergeq.core.QueueEvent;
+import java.util.function.Function;
+
 /**
  * Converts events to and from event log rows. The row of a resolved change holds only the change's id, and that of a control
  * has the field of the control's command.
  */
 public final class EventCodec {
     private static final MessageMapper<QueueEvent, EventProto.QueueEvent> EVENT = createEventMapper();
-    private static final MessageMapper<BuildSpec, TypesProto.BuildSpec> BUILD = Mappers.createFactory().createMapper(BuildSpec.class, TypesProto.BuildSpec.getDefaultInstance());
+    private static final MessageMapper<BuildSpec, TypesProto.BuildSpec> BUILD =
+            Mappers.createFactory().createMapper(BuildSpec.class, TypesProto.BuildSpec.getDefaultInstance());
 
     private EventCodec() {}
 
@@ -24,9 +26,13 @@ public final class EventCodec {
     public static byte[] encodeEvent(long timeMs, QueueEvent event) {
         var message = EventProto.QueueEvent.newBuilder().setTimeMs(timeMs);
         if (event instanceof QueueEvent.ControlApplied applied) {
-            return message.build().toByteString().concat(CommandCodec.encodeCommand(applied.control()).toByteString()).toByteArray();
+            return message.build()
+                    .toByteString()
+                    .concat(CommandCodec.encodeCommand(applied.control()).toByteString())
+                    .toByteArray();
         } else if (event instanceof QueueEvent.ChangeResolved resolved) {
-            message.getChangeResolvedBuilder().setChange(resolved.outcome().spec().id().value());
+            message.getChangeResolvedBuilder()
+                    .setChange(resolved.outcome().spec().id().value());
         } else if (event instanceof QueueEvent.BuildFunded funded) {
             message.setBuildFunded(BUILD.encodeValue(funded.build())).addAllCheckTargets(funded.checkTargets());
         } else {
@@ -39,8 +45,12 @@ public final class EventCodec {
     public static TimedEvent decodeEvent(byte[] bytes, Function<ChangeId, ChangeOutcome> outcomeLookup) {
         var message = Envelope.parseMessage(ByteBuffer.wrap(bytes), EventProto.QueueEvent.parser(), "event");
         QueueEvent event = switch (message.getTypeCase()) {
-            case CHANGE_RESOLVED -> new QueueEvent.ChangeResolved(outcomeLookup.apply(new ChangeId(message.getChangeResolved().getChange())));
-            case BUILD_FUNDED -> new QueueEvent.BuildFunded(BUILD.decodeMessage(message.getBuildFunded()), List.copyOf(message.getCheckTargetsList()));
+            case CHANGE_RESOLVED ->
+                new QueueEvent.ChangeResolved(outcomeLookup.apply(
+                        new ChangeId(message.getChangeResolved().getChange())));
+            case BUILD_FUNDED ->
+                new QueueEvent.BuildFunded(
+                        BUILD.decodeMessage(message.getBuildFunded()), List.copyOf(message.getCheckTargetsList()));
             case TYPE_NOT_SET -> decodeControl(message);
             default -> EVENT.decodeMessage(message);
         };
@@ -49,7 +59,8 @@ public final class EventCodec {
 
     private static QueueEvent decodeControl(EventProto.QueueEvent message) {
         ByteBuffer fields = message.getUnknownFields().toByteString().asReadOnlyByteBuffer();
-        if (CommandCodec.decodeCommand(Envelope.parseMessage(fields, LogProto.Command.parser(), "event")) instanceof Command.Control control) {
+        if (CommandCodec.decodeCommand(Envelope.parseMessage(fields, LogProto.Command.parser(), "event"))
+                instanceof Command.Control control) {
             return new QueueEvent.ControlApplied(control);
         }
         throw new StoredFormatException("event has a type that this release does not support");

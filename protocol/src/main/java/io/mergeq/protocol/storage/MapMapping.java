@@ -1,25 +1,12 @@
 package io.mergeq.protocol.storage;
 
+import com.google.protobuf.Message;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.google.protobuf.Message;
-import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
-import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Converts a map with comparable keys to and from a sorted list of messages of the type of {@code defaultEntry}. */
 record MapMapping(Message defaultEntry, FieldsMapping keyMapping, FieldsMapping valueMapping) {
@@ -35,7 +22,11 @@ record MapMapping(Message defaultEntry, FieldsMapping keyMapping, FieldsMapping 
     }
 
     Object decodeMap(Object entries) {
-        return ((List<?>) entries).stream().map(Message.class::cast).collect(Collectors.toUnmodifiableMap(
-                entry -> Objects.requireNonNull(keyMapping.readFields(entry)), entry -> Objects.requireNonNull(valueMapping.readFields(entry))));
+        return ((List<?>) entries)
+                .stream()
+                        .map(Message.class::cast)
+                        .collect(Collectors.toUnmodifiableMap(
+                                entry -> Objects.requireNonNull(keyMapping.readFields(entry)),
+                                entry -> Objects.requireNonNull(valueMapping.readFields(entry))));
     }
 }

@@ -1,45 +1,45 @@
 package io.mergeq.protocol.storage;
 
+import com.google.common.base.CaseFormat;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.google.protobuf.Message;
-import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creates {@link MessageMapper}s. It is confined to one thread. */
 final class MapperFactory {
     private final Map<Class<?>, Adapter> adapters = new HashMap<>();
     private final Set<Class<?>> excludedSubtypes = new HashSet<>();
-    
 
     private record Adapter(Class<?> storedType, ValueMapping conversion) {}
 
     /** Stores each {@code type} as the {@code storedType} to which {@code encoder} converts it. */
     <T, S> void addAdapter(Class<T> type, Class<S> storedType, Function<T, S> encoder, Function<S, T> decoder) {
-        adapters.put(type, new Adapter(storedType, new ValueMapping(value -> encoder.apply(type.cast(value)), value -> decoder.apply(storedType.cast(value)))));
+        adapters.put(
+                type,
+                new Adapter(
+                        storedType,
+                        new ValueMapping(
+                                value -> encoder.apply(type.cast(value)),
+                                value -> decoder.apply(storedType.cast(value)))));
     }
 
     /** Leaves a {@code subtype} of a sealed interface to the caller. */
-    void excludeSubtype(Class<?> subtype) { excludedSubtypes.add(subtype); }
+    void excludeSubtype(Class<?> subtype) {
+        excludedSubtypes.add(subtype);
+    }
 
     <T, M extends Message> MessageMapper<T, M> createMapper(Class<T> type, M defaultInstance) {
         @SuppressWarnings("unchecked") // Generated message classes are final.
@@ -64,11 +64,15 @@ final class MapperFactory {
             RecordComponent component = valueClass.getRecordComponents()[0];
             if (!isMessage || field.getMessageType().findFieldByName(toSnakeCase(component.getName())) == null) {
                 RecordAccessor accessor = new RecordAccessor(valueClass);
-                return new ValueMapping(value -> Objects.requireNonNull(accessor.getComponent(value, 0)), value -> accessor.createInstance(value))
+                return new ValueMapping(
+                                value -> Objects.requireNonNull(accessor.getComponent(value, 0)),
+                                value -> accessor.createInstance(value))
                         .andThen(mapField(component.getGenericType(), field, parent));
             }
         }
-        if (isMessage) { return mapMessage(valueClass, getDefaultInstance(field, parent)); }
+        if (isMessage) {
+            return mapMessage(valueClass, getDefaultInstance(field, parent));
+        }
         return valueClass.isEnum() ? ValueMapping.forEnum(valueClass, field.getEnumType()) : ValueMapping.IDENTITY;
     }
 
@@ -78,57 +82,81 @@ final class MapperFactory {
         if (descriptor.getRealOneofs().isEmpty()) {
             Set<FieldDescriptor> unmappedFields = new LinkedHashSet<>(descriptor.getFields());
             mapping = mapRecord(type, "", defaultInstance, unmappedFields);
-            if (!unmappedFields.isEmpty()) { throw new IllegalStateException(type + " has no component for " + unmappedFields); }
+            if (!unmappedFields.isEmpty()) {
+                throw new IllegalStateException(type + " has no component for " + unmappedFields);
+            }
         } else {
             List<OneofMapping.Case> cases = new ArrayList<>();
-addCases(type, defaultInstance, cases);
-mapping = new OneofMapping(type, cases);
+            addCases(type, defaultInstance, cases);
+            mapping = new OneofMapping(type, cases);
         }
-        return new ValueMapping(value -> {
-            Message.Builder builder = defaultInstance.newBuilderForType();
-            mapping.writeFields(value, builder);
-            return builder.buildPartial();
-        }, message -> Objects.requireNonNull(mapping.readFields((Message) message)));
+        return new ValueMapping(
+                value -> {
+                    Message.Builder builder = defaultInstance.newBuilderForType();
+                    mapping.writeFields(value, builder);
+                    return builder.buildPartial();
+                },
+                message -> Objects.requireNonNull(mapping.readFields((Message) message)));
     }
 
     private FieldsMapping mapRecord(Class<?> type, String prefix, Message parent, Set<FieldDescriptor> unmappedFields) {
         Adapter adapter = adapters.get(type);
         if (adapter != null) {
-            return new AdaptedMapping(adapter.conversion(), mapRecord(adapter.storedType(), prefix, parent, unmappedFields));
+            return new AdaptedMapping(
+                    adapter.conversion(), mapRecord(adapter.storedType(), prefix, parent, unmappedFields));
         }
         Descriptor descriptor = parent.getDescriptorForType();
-        if (!type.isRecord()) { throw new IllegalStateException(descriptor.getFullName() + " has no field for the component path " + prefix); }
+        if (!type.isRecord()) {
+            throw new IllegalStateException(
+                    descriptor.getFullName() + " has no field for the component path " + prefix);
+        }
         List<FieldsMapping> components = new ArrayList<>();
         for (RecordComponent component : type.getRecordComponents()) {
             String name = prefix + toSnakeCase(component.getName());
             FieldDescriptor field = descriptor.findFieldByName(name);
             unmappedFields.remove(field);
-            components.add(field == null ? mapRecord(component.getType(), name + "_", parent, unmappedFields)
-                    : new SingleFieldMapping(field, mapField(component.getGenericType(), field, parent), component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
+            components.add(
+                    field == null
+                            ? mapRecord(component.getType(), name + "_", parent, unmappedFields)
+                            : new SingleFieldMapping(
+                                    field,
+                                    mapField(component.getGenericType(), field, parent),
+                                    component.getAnnotatedType().isAnnotationPresent(Nullable.class)));
         }
         return new RecordMapping(new RecordAccessor(type), components);
     }
 
-    
-
     private void addCases(Class<?> type, Message parent, List<OneofMapping.Case> cases) {
-        if (excludedSubtypes.contains(type)) { return; }
+        if (excludedSubtypes.contains(type)) {
+            return;
+        }
         String name = type.getSimpleName();
-        for (FieldDescriptor field : parent.getDescriptorForType().getOneofs().get(0).getFields()) {
-            boolean hasTypeName = type.isSealed() && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && field.getMessageType().getName().equals(name);
+        for (FieldDescriptor field :
+                parent.getDescriptorForType().getOneofs().get(0).getFields()) {
+            boolean hasTypeName = type.isSealed()
+                    && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                    && field.getMessageType().getName().equals(name);
             if (hasTypeName || field.getName().equals(toSnakeCase(name))) {
-                cases.add(new OneofMapping.Case(type, new SingleFieldMapping(field, mapField(type, field, parent), false)));
+                cases.add(new OneofMapping.Case(
+                        type, new SingleFieldMapping(field, mapField(type, field, parent), false)));
                 return;
             }
         }
-        if (!type.isSealed()) { throw new IllegalStateException(parent.getDescriptorForType().getFullName() + " has no field " + toSnakeCase(name)); }
-        for (Class<?> subtype : type.getPermittedSubclasses()) { addCases(subtype, parent, cases); }
+        if (!type.isSealed()) {
+            throw new IllegalStateException(
+                    parent.getDescriptorForType().getFullName() + " has no field " + toSnakeCase(name));
+        }
+        for (Class<?> subtype : type.getPermittedSubclasses()) {
+            addCases(subtype, parent, cases);
+        }
     }
 
     private ValueMapping mapEntries(Type keyType, Type valueType, Message entry) {
         List<FieldDescriptor> fields = entry.getDescriptorForType().getFields();
         FieldsMapping key = new SingleFieldMapping(fields.get(0), mapField(keyType, fields.get(0), entry), false);
-        FieldsMapping value = valueType instanceof Class<?> valueClass && valueClass.isRecord() ? mapRecord(valueClass, "", entry, new HashSet<>()) : new SingleFieldMapping(fields.get(1), mapField(valueType, fields.get(1), entry), false);
+        FieldsMapping value = valueType instanceof Class<?> valueClass && valueClass.isRecord()
+                ? mapRecord(valueClass, "", entry, new HashSet<>())
+                : new SingleFieldMapping(fields.get(1), mapField(valueType, fields.get(1), entry), false);
         MapMapping mapping = new MapMapping(entry, key, value);
         return new ValueMapping(mapping::encodeMap, mapping::decodeMap);
     }
@@ -137,11 +165,19 @@ mapping = new OneofMapping(type, cases);
         return parent.newBuilderForType().newBuilderForField(field).getDefaultInstanceForType();
     }
 
-    private static String toSnakeCase(String name) { return CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, name); }
+    private static String toSnakeCase(String name) {
+        return CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, name);
+    }
 
     private record AdaptedMapping(ValueMapping conversion, FieldsMapping stored) implements FieldsMapping {
-        @Override public void writeFields(Object value, Message.Builder builder) { stored.writeFields(conversion.encoder().apply(value), builder); }
+        @Override
+        public void writeFields(Object value, Message.Builder builder) {
+            stored.writeFields(conversion.encoder().apply(value), builder);
+        }
 
-        @Override public Object readFields(Message message) { return conversion.decoder().apply(Objects.requireNonNull(stored.readFields(message))); }
+        @Override
+        public Object readFields(Message message) {
+            return conversion.decoder().apply(Objects.requireNonNull(stored.readFields(message)));
+        }
     }
 }

@@ -1,19 +1,6 @@
 package io.mergeq.protocol.storage;
 
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Message;
-import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
-import java.util.function.UnaryOperator;
 
 /**
  * Converts a Java type to and from a Protobuf message. The schema alone defines the format, and the two are matched by name:
@@ -35,10 +22,18 @@ public final class MessageMapper<T, M extends Message> {
     private final Class<M> messageType;
     private final ValueMapping mapping;
 
-    MessageMapper(Class<T> type, Class<M> messageType, ValueMapping mapping) { this.type = type; this.messageType = messageType; this.mapping = mapping; }
+    MessageMapper(Class<T> type, Class<M> messageType, ValueMapping mapping) {
+        this.type = type;
+        this.messageType = messageType;
+        this.mapping = mapping;
+    }
 
-    public M encodeValue(T value) { return messageType.cast(mapping.encoder().apply(value)); }
+    public M encodeValue(T value) {
+        return messageType.cast(mapping.encoder().apply(value));
+    }
 
     /** Throws a {@link StoredFormatException} if {@code message} has an unknown enum value or subtype. */
-    public T decodeMessage(M message) { return type.cast(mapping.decoder().apply(message)); }
+    public T decodeMessage(M message) {
+        return type.cast(mapping.decoder().apply(message));
+    }
 }

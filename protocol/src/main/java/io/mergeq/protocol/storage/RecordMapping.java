@@ -1,34 +1,27 @@
 package io.mergeq.protocol.storage;
 
+import com.google.protobuf.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.google.protobuf.Message;
-import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
-import java.util.function.UnaryOperator;
 
 /** Stores each component of a record with its own mapping. */
 record RecordMapping(RecordAccessor accessor, List<FieldsMapping> components) implements FieldsMapping {
-    @Override public void writeFields(Object value, Message.Builder builder) {
+    @Override
+    public void writeFields(Object value, Message.Builder builder) {
         for (int index = 0; index < components.size(); index++) {
             Object component = accessor.getComponent(value, index);
-            if (component != null) { components.get(index).writeFields(component, builder); }
+            if (component != null) {
+                components.get(index).writeFields(component, builder);
+            }
         }
     }
 
-    @Override public Object readFields(Message message) {
+    @Override
+    public Object readFields(Message message) {
         @Nullable Object[] values = new Object[components.size()];
-        for (int index = 0; index < values.length; index++) { values[index] = components.get(index).readFields(message); }
+        for (int index = 0; index < values.length; index++) {
+            values[index] = components.get(index).readFields(message);
+        }
         return accessor.createInstance(values);
     }
 }

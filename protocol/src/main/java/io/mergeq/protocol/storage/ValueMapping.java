@@ -1,23 +1,12 @@
 package io.mergeq.protocol.storage;
 
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.EnumDescriptor;
-import com.google.protobuf.Message;
-import com.google.common.base.CaseFormat;
-import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.util.function.UnaryOperator;
 
 /** Converts a Java value to and from what the reflection API of Protobuf takes as a field's value. */
@@ -29,20 +18,25 @@ record ValueMapping(UnaryOperator<Object> encoder, UnaryOperator<Object> decoder
         Map<Object, Object> constantsByValue = new HashMap<>();
         for (Object constant : type.getEnumConstants()) {
             EnumValueDescriptor value = descriptor.findValueByName(((Enum<?>) constant).name());
-            if (value == null) { throw new IllegalStateException(descriptor.getFullName() + " has no value " + constant); }
+            if (value == null) {
+                throw new IllegalStateException(descriptor.getFullName() + " has no value " + constant);
+            }
             valuesByConstant.put(constant, value);
             constantsByValue.put(value, constant);
         }
         return new ValueMapping(constant -> Objects.requireNonNull(valuesByConstant.get(constant)), value -> {
             Object constant = constantsByValue.get(value);
-            if (constant == null) { throw new StoredFormatException(type.getSimpleName() + " has no value " + value + " in this release"); }
+            if (constant == null) {
+                throw new StoredFormatException(type.getSimpleName() + " has no value " + value + " in this release");
+            }
             return constant;
         });
     }
 
     /** Returns the mapping that encodes with this one and then with {@code next}. */
     ValueMapping andThen(ValueMapping next) {
-        return new ValueMapping(value -> next.encoder.apply(encoder.apply(value)), value -> decoder.apply(next.decoder.apply(value)));
+        return new ValueMapping(
+                value -> next.encoder.apply(encoder.apply(value)), value -> decoder.apply(next.decoder.apply(value)));
     }
 
     ValueMapping toListMapping() {

@@ -1,9 +1,9 @@
 package io.mergeq.protocol.storage;
 
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -42,8 +42,15 @@ final class RandomValues {
             return ChangeList.ofSequences(
                     random.longs(random.nextInt(6), 0, 200_000).distinct().toArray());
         } else if (valueClass == Payload.class) {
-List<ChangeId> references = List.of(generateValue(ChangeId.class));
-return random.nextBoolean() ? new Payload(generateValue(String.class), generateValue(String.class), references) : new Payload(generateValue(String.class), generateValue(String.class), new byte[] {0, (byte) random.nextInt()}, references); } else if (valueClass.isEnum()) {
+            List<ChangeId> references = List.of(generateValue(ChangeId.class));
+            return random.nextBoolean()
+                    ? new Payload(generateValue(String.class), generateValue(String.class), references)
+                    : new Payload(
+                            generateValue(String.class),
+                            generateValue(String.class),
+                            new byte[] {0, (byte) random.nextInt()},
+                            references);
+        } else if (valueClass.isEnum()) {
             return chooseElement(Arrays.asList(valueClass.getEnumConstants()));
         } else if (valueClass.isSealed()) {
             return generateObject(chooseElement(Arrays.asList(valueClass.getPermittedSubclasses())));
@@ -53,7 +60,7 @@ return random.nextBoolean() ? new Payload(generateValue(String.class), generateV
         return switch (valueClass.getSimpleName()) {
             case "String" -> random.nextBoolean() ? chooseElement(STRINGS) : "s" + random.nextInt();
             case "long", "Long" -> chooseElement(List.of(0L, random.nextLong(), random.nextLong(1000)));
-            case "int" -> chooseElement(List.of(0, random.nextInt(), random.nextInt(1000)));
+            case "int", "Integer" -> chooseElement(List.of(0, random.nextInt(), random.nextInt(1000)));
             case "boolean" -> random.nextBoolean();
             default -> throw new IllegalArgumentException("unsupported type " + type);
         };

@@ -1,8 +1,5 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.InMemoryChangeHistory;
-import io.mergeq.core.queue.SequenceIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,9 +8,12 @@ import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.Rejection;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalChange;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.SequenceIndex;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,18 +58,27 @@ class StoredFormatTest {
     @Test
     void decodedDependencyListsShareTheirIds() {
         var mapper = Mappers.createFactory().createMapper(BuildSpec.class, TypesProto.BuildSpec.getDefaultInstance());
-BuildSpec spec = mapper.decodeMessage(TypesProto.BuildSpec.newBuilder().setKind(TypesProto.BuildKind.HEDGE).addAssumesLandedIds("c1").addAssumesNotLandedIds("c1").build());
-SequenceIndex index = new InMemoryChangeHistory();
+        BuildSpec spec = mapper.decodeMessage(TypesProto.BuildSpec.newBuilder()
+                .setKind(TypesProto.BuildKind.HEDGE)
+                .addAssumesLandedIds("c1")
+                .addAssumesNotLandedIds("c1")
+                .build());
+        SequenceIndex index = new InMemoryChangeHistory();
 
-assertThat(spec.assumesLanded().listIds(index).get(0)).isSameAs(spec.assumesNotLanded().listIds(index).get(0));
-}
+        assertThat(spec.assumesLanded().listIds(index).get(0))
+                .isSameAs(spec.assumesNotLanded().listIds(index).get(0));
+    }
 
-@Test
-void refusesToMapAComponentOrFieldWithoutCounterpart() {
-record Narrow(String oldCommit, String commit) {}
-record Wide(String change, String commit, int size) {}
-assertThatThrownBy(() -> new MapperFactory().createMapper(Wide.class, MainlineProto.LandingIntent.Member.getDefaultInstance())).hasMessageContaining("size");
-assertThatThrownBy(() -> new MapperFactory().createMapper(Narrow.class, MainlineProto.MainlineRewrite.getDefaultInstance())).hasMessageContaining("detected_at_ms");
+    @Test
+    void refusesToMapAComponentOrFieldWithoutCounterpart() {
+        record Narrow(String oldCommit, String commit) {}
+        record Wide(String change, String commit, int size) {}
+        assertThatThrownBy(() -> new MapperFactory()
+                        .createMapper(Wide.class, MainlineProto.LandingIntent.Member.getDefaultInstance()))
+                .hasMessageContaining("size");
+        assertThatThrownBy(() -> new MapperFactory()
+                        .createMapper(Narrow.class, MainlineProto.MainlineRewrite.getDefaultInstance()))
+                .hasMessageContaining("detected_at_ms");
     }
 
     @Property(seed = "1", tries = 200)
