@@ -2,11 +2,14 @@ package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.planner.Policy;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 
-/** How long each step holds the state thread with 10,000 pending changes, and with 1,000 that all conflict. */
+/** How long planning takes, and the live heap, with 10,000 pending changes on many targets and on one. */
 @CommandLine.Command(name = "planner-backlog", mixinStandardHelpOptions = true)
 public final class BacklogBenchmark implements Runnable {
     private static final int TARGET_COUNT = 5_000;
@@ -24,15 +27,19 @@ public final class BacklogBenchmark implements Runnable {
     @Override
     public void run() {
         Random random = new Random(1);
-        BacklogRun backlog = new BacklogRun(policyName);
-        backlog.submitChanges(10_000, () -> List.of(drawTarget(random), drawTarget(random)));
-        backlog.finishBuilds(resultCount);
-        backlog.getTimes().printSummary("10000-pending");
+        measureQueue("10000-pending", 10_000, () -> List.of(drawTarget(random), drawTarget(random)));
+        measureQueue("4000-on-one-target", 4_000, () -> List.of(ChangeSpec.ALL_TARGETS));
+        measureQueue("10000-on-one-target", 10_000, () -> List.of(ChangeSpec.ALL_TARGETS));
+    }
 
-        BacklogRun clique = new BacklogRun(policyName);
-        clique.submitChanges(1_000, () -> List.of(ChangeSpec.ALL_TARGETS));
-        clique.finishBuilds(resultCount);
-        clique.getTimes().printSummary("1000-conflicting");
+    private void measureQueue(String label, int changeCount, Supplier<List<String>> targets) {
+        BacklogRun run = new BacklogRun(policyName);
+        run.submitChanges(changeCount, targets);
+        MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+        memory.gc();
+        System.out.println(label + " live heap: " + memory.getHeapMemoryUsage().getUsed() / 1_000_000 + " MB");
+        run.finishBuilds(resultCount);
+        run.getTimes().printSummary(label);
     }
 
     /** The busiest target is drawn 70 times as often as the mean. */

@@ -52,6 +52,7 @@ final class BacklogRun {
             boolean fails = defectiveChanges.contains(build.head())
                     || build.assumesLanded().listIds(queue.getView()).stream().anyMatch(defectiveChanges::contains);
             BuildResult result = fails ? BuildResult.FAILED : BuildResult.PASSED;
+            long startNs = System.nanoTime();
             applyCommand("result", SyntheticQueue.createReport(queue.getOldestBuild(), result));
             for (Build charged : List.copyOf(queue.getView().getLedger().getChargedBuilds())) {
                 if (charged.getRecord().state() == BuildState.CANCELLING) {
@@ -59,6 +60,7 @@ final class BacklogRun {
                 }
             }
             runRounds();
+            times.recordDuration("result to funding", System.nanoTime() - startNs);
         }
     }
 

@@ -27,7 +27,7 @@ public class QueueParameters {
         long fundedCount = 0;
         for (int budget = getBuildCount(); budget < 2 * getBuildCount() && fundedCount < getBuildCount(); ) {
             SyntheticQueue queue = SyntheticQueue.createWithHeads(headCount, budget, 1);
-            fundedCount = queue.createPlanner(policy).planRound(queue.getNowMs()).stream()
+            fundedCount = queue.planFullRound(queue.createPlanner(policy)).stream()
                     .filter(Command.FundBuild.class::isInstance)
                     .count();
             if (fundedCount == getBuildCount()) {

@@ -100,9 +100,18 @@ final class SyntheticQueue {
         return transition;
     }
 
+    /** Plans one round after completing its preparation. */
+    List<Command> planFullRound(Planner planner) {
+        boolean prepared = false;
+        while (!prepared) {
+            prepared = planner.prepareRound(nowMs);
+        }
+        return planner.planRound(nowMs);
+    }
+
     /** Plans one round, applies its commands, and returns them. */
     List<Command> runRound(Planner planner) {
-        List<Command> commands = planner.planRound(nowMs);
+        List<Command> commands = planFullRound(planner);
         commands.forEach(command -> planner.observeTransition(applyCommand(command)));
         return commands;
     }

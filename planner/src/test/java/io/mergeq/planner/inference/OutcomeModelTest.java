@@ -94,7 +94,7 @@ class OutcomeModelTest {
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
         assertThat(getProbability("head")).isGreaterThan(0.95);
 
-        for (int attempt = 0; attempt < 4; attempt++) {
+        for (int attempt = 0; attempt < 5; attempt++) {
             queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
         }
 

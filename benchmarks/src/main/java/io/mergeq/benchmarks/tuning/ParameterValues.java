@@ -1,0 +1,41 @@
+package io.mergeq.benchmarks.tuning;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import io.mergeq.planner.PlannerParameters;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Converts {@link PlannerParameters} to and from named values. */
+final class ParameterValues {
+    /** The text that stands for no override. */
+    static final String DEFAULT = "default";
+
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private ParameterValues() {}
+
+    /** Returns the default parameters with the {@code overrides}, which have the form {@code name=value,name=value}. */
+    static PlannerParameters parseOverrides(String overrides) {
+        Map<String, Double> values = toMap(PlannerParameters.DEFAULT);
+        if (!overrides.equals(DEFAULT)) {
+            Splitter.on(',').withKeyValueSeparator('=').split(overrides).forEach((name, value) -> {
+                if (values.replace(name, Double.valueOf(value)) == null) {
+                    throw new IllegalArgumentException(
+                            "unknown parameter " + name + "; expected one of " + values.keySet());
+                }
+            });
+        }
+        return fromMap(values);
+    }
+
+    /** Returns a mutable map in the order of the record's components. */
+    static Map<String, Double> toMap(PlannerParameters parameters) {
+        return MAPPER.convertValue(parameters, new TypeReference<LinkedHashMap<String, Double>>() {});
+    }
+
+    static PlannerParameters fromMap(Map<String, Double> values) {
+        return MAPPER.convertValue(values, PlannerParameters.class);
+    }
+}
