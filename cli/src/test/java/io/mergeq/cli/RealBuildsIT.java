@@ -83,6 +83,7 @@ class RealBuildsIT {
         remote.createBranch("change", Map.of("file", "text\n"));
         // The first attempt pauses its own worker and passes. The others fail once the file "release" exists.
         String command = """
+                [ -e file ] || exit 0
                 cd '%s'
                 if mkdir first; then kill -STOP $(cat "${MERGEQ_TARGETS_FILE%%/builds/*}/process.lock"); exit 0; fi
                 until [ -e release ]; do sleep 0.1; done; exit 1""".formatted(directory);

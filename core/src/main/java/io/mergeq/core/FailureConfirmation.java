@@ -1,8 +1,10 @@
 package io.mergeq.core;
 
 import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.queue.Verdict;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class FailureConfirmation {
     FailureConfirmation(QueueState state, PendingChange change) {
         this.state = state;
         this.change = change;
-        this.failures = listOwnFailures(change, state.ledger);
+        this.failures = listOwnFailures();
     }
 
     boolean isConfirmed() {
@@ -50,9 +52,9 @@ final class FailureConfirmation {
     }
 
     /** Returns the failures of {@code change} that no dependency explains. */
-    private static List<BuildFailure> listOwnFailures(PendingChange change, SlotLedger ledger) {
+    private List<BuildFailure> listOwnFailures() {
         List<BuildFailure> all = BuildFailure.listFailures(change);
-        if (VerdictRules.hasReachedLossLimit(change, ledger)) {
+        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
             return all.stream()
                     .filter(failure -> VerdictRules.isAttributableLoss(failure.build()))
                     .toList();
@@ -62,10 +64,18 @@ final class FailureConfirmation {
                 .toList();
         return all.stream()
                 .filter(failure -> matching.contains(failure)
-                        || (failure.build().getSpec().assumesLanded().isEmpty()
-                                && BuildFailure.hasFailedCommand(failure.build())
-                                && matching.stream().anyMatch(failure::hasSameSymptom)))
+                        || (BuildFailure.hasFailedCommand(failure.build())
+                                && matching.stream().anyMatch(failure::hasSameSymptom)
+                                && !includesOtherSuspect(failure)))
                 .toList();
+    }
+
+    /** Returns whether the tree of {@code failure} holds a dependency on its targets that has not landed. */
+    private boolean includesOtherSuspect(BuildFailure failure) {
+        return failure.build().getSpec().assumesLanded().listIds(state).stream()
+                .filter(id -> !(state.findVerdict(id) instanceof Verdict.Landed))
+                .map(id -> Objects.requireNonNull(state.findSubmission(id)).spec())
+                .anyMatch(dependency -> TargetSet.intersectsSorted(dependency.targets(), failure.getTargets()));
     }
 
     private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {

@@ -46,7 +46,9 @@ final class WorkloadCheck implements PromiseCheck {
     public void onChangeResolved(LoggedChange change, FinalState finalState) {
         double cancelS = Objects.requireNonNullElse(truth.getChange(change.id).cancelS(), Double.POSITIVE_INFINITY);
         requireTrue(
-                finalState != FinalState.CANCELLED || !conditions.isEarly(state.nowS, cancelS),
+                finalState != FinalState.CANCELLED
+                        || state.heldChangeIds.contains(change.id)
+                        || !conditions.isEarly(state.nowS, cancelS),
                 "change %s is cancelled before its author's request",
                 change);
         requireTrue(!conditions.isLate(state.nowS, cancelS), "change %s is pending after its cancel_s", change);
