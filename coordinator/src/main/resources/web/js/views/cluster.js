@@ -3,7 +3,7 @@
 import { createQueueAlerts } from "../alerts.js";
 import { getJson } from "../api.js";
 import { createBadge, createCard, createFieldList, createGroup, createNote, createTable } from "../components.js";
-import { updateChildren } from "../dom.js";
+import { createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createControlRecord, createQueueControls } from "./controls.js";
 import { createWorkerList } from "./workers.js";
