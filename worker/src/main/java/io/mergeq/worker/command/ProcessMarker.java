@@ -3,7 +3,6 @@ package io.mergeq.worker.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.mergeq.loop.Backoff;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +20,7 @@ import java.util.regex.Pattern;
  * Identifies the processes of a build by their soft {@code RLIMIT_LOCKS}. Linux does not enforce that limit, shows it in
  * {@code /proc/PID/limits}, and copies it to every descendant. Unlike a process group, a session, a parent or an
  * environment variable, it survives daemonizing and {@code env -i}; unlike a cgroup or a namespace, it needs no privilege.
+ * This class uses only the JDK, as {@link Watchdog} requires.
  *
  * @param minLimit the lowest limit that matches
  * @param maxLimit the highest limit that matches
@@ -65,7 +65,7 @@ record ProcessMarker(long minLimit, long maxLimit) {
 
     /** Sends SIGKILL to the processes with this marker, and blocks until none is left. */
     void killProcesses() {
-        Backoff backoff = new Backoff(1, MAX_SCAN_INTERVAL_MS);
+        long intervalMs = 1;
         int emptyScanCount = 0;
         while (emptyScanCount < REQUIRED_EMPTY_SCAN_COUNT) {
             List<ProcessHandle> processes = findProcesses();
@@ -74,7 +74,8 @@ record ProcessMarker(long minLimit, long maxLimit) {
             } else {
                 emptyScanCount = 0;
                 processes.forEach(ProcessHandle::destroyForcibly);
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(backoff.takeDelayMs()));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMs));
+                intervalMs = Math.min(2 * intervalMs, MAX_SCAN_INTERVAL_MS);
             }
         }
     }
