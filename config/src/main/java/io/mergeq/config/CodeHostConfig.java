@@ -2,11 +2,9 @@ package io.mergeq.config;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The code host whose pull requests a cluster lands.
@@ -42,11 +40,7 @@ public record CodeHostConfig(
         }
 
         public static Type parse(String text) {
-            return Stream.of(values())
-                    .filter(type -> type.toString().equals(text))
-                    .findFirst()
-                    .orElseThrow(() -> new IllegalArgumentException(
-                            "must be one of " + List.of(values()) + ", but was '" + text + "'"));
+            return Values.parseChoice(text, values());
         }
 
         public Duration getDefaultPollInterval() {

@@ -36,11 +36,7 @@ public record LandingConfig(
         MERGE;
 
         public static MergeMethod parse(String text) {
-            return switch (text) {
-                case "squash" -> SQUASH;
-                case "merge" -> MERGE;
-                default -> throw new IllegalArgumentException("must be squash or merge, but was '" + text + "'");
-            };
+            return Values.parseChoice(text, values());
         }
 
         @Override

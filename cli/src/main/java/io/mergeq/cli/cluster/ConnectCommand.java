@@ -89,9 +89,11 @@ public final class ConnectCommand implements Callable<Integer> {
                     .map(requirement -> requirement.evaluate(!checksOnly))
                     .toList();
         } catch (CodeHostException e) {
+            String hint =
+                    e.getHttpStatus() == 404 ? "; it does not exist, or the credentials have no access to it: " : ": ";
             throw new CommandException(
                     e.getHttpStatus() / 100 == 4 ? ExitStatus.USAGE_ERROR : ExitStatus.UNAVAILABLE,
-                    "cannot access " + codeHost.repository() + " on " + codeHost.url() + ": " + e.getMessage(),
+                    "cannot access " + codeHost.repository() + " on " + codeHost.url() + hint + e.getMessage(),
                     e);
         }
     }

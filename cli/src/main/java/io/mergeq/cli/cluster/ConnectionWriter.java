@@ -27,8 +27,9 @@ record ConnectionWriter(LocalNode node) {
         if (landing.signingKey().isPresent()) {
             landing = landing.withSigningKey(copyKey(landing.signingKey().get(), "signing-key"));
         }
-        RepositoryConfig localRepository = repository.withCodeHost(codeHost, landing);
+
         CoordinatorConfig stored = node.coordinator().orElseThrow();
+        RepositoryConfig localRepository = stored.repository().orElseThrow().withCodeHost(codeHost, landing);
         if (stored.repository().equals(Optional.of(localRepository))) {
             return false;
         }
