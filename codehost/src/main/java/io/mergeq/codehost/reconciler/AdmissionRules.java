@@ -1,6 +1,7 @@
 package io.mergeq.codehost.reconciler;
 
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
 import java.util.Optional;
@@ -50,6 +51,19 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
 
     boolean targetsDefaultBranch(PullRequest pullRequest) {
         return pullRequest.base().name().equals(host.getDefaultBranch());
+    }
+
+    /** Makes {@code pullRequest} target the default branch. Hosts refuse if its branch already has such a pull request. */
+    Optional<String> tryRetarget(PullRequest pullRequest) {
+        try {
+            host.retargetPullRequest(pullRequest.number());
+            return Optional.empty();
+        } catch (CodeHostException e) {
+            if (e.getHttpStatus() != 409 && e.getHttpStatus() != 422) {
+                throw e;
+            }
+            return Optional.of("the code host refuses to change the base to " + host.getDefaultBranch());
+        }
     }
 
     String describeWrongBase(PullRequest pullRequest) {

@@ -59,8 +59,10 @@ public final class PreLandingReview {
         }
         // After the push, hosts refuse the new base. It can also bring further requirements, such as code owners.
         long number = pullRequest.number();
-        host.retargetPullRequest(number);
-        return confirmEntry(entry, host.readPullRequests(List.of(number)).get(number));
+        Optional<String> refusal = rules.tryRetarget(pullRequest);
+        refusal.ifPresent(reason -> withdrawChange(entry.id(), reason));
+        return refusal.isEmpty()
+                && confirmEntry(entry, host.readPullRequests(List.of(number)).get(number));
     }
 
     private boolean confirmEntry(QueueEntry entry, @Nullable PullRequest pullRequest) {

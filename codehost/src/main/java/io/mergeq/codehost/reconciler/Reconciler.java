@@ -115,7 +115,11 @@ final class Reconciler {
         if (!rules.targetsDefaultBranch(pullRequest)) {
             PullRequest.BaseBranch base = pullRequest.base();
             if (!base.isProtected() && base.commit().equals(landedCommitsByBranch.getIfPresent(base.name()))) {
-                host.retargetPullRequest(pullRequest.number());
+                rules.tryRetarget(pullRequest).ifPresent(reason -> {
+                    // Without the label, the refused request is not repeated at every poll.
+                    reporter.reportRefusal(pullRequest, reason);
+                    host.removeLabel(pullRequest.number());
+                });
                 return Outcome.INCOMPLETE;
             }
             baseChangeId = findPendingChangeId(base);

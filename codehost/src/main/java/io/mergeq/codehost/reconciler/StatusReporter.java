@@ -24,10 +24,14 @@ record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig conf
         writeStatus(pullRequest, CommitStatus.State.PENDING, "Not queued yet: " + reason, config.publicUrl() + "/");
     }
 
+    void reportRefusal(PullRequest pullRequest, String reason) {
+        writeStatus(pullRequest, CommitStatus.State.CANCELLED, "Not queued: " + reason, config.publicUrl() + "/");
+    }
+
     /** Ends a pending status. A pull request that never had one gets none. */
     void reportRemoval(PullRequest pullRequest, String reason) {
         if (pullRequest.hasPendingStatus()) {
-            writeStatus(pullRequest, CommitStatus.State.CANCELLED, "Not queued: " + reason, config.publicUrl() + "/");
+            reportRefusal(pullRequest, reason);
         }
     }
 

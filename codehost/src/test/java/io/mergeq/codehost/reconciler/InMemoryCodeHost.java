@@ -25,6 +25,7 @@ final class InMemoryCodeHost implements CodeHost {
         PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
         String unmetRequirement;
         String unmetRequirementAfterRetargeting;
+        boolean refusesRetargeting;
         CommitStatus status;
         final Map<String, String> commentsByKey = new HashMap<>();
     }
@@ -98,6 +99,9 @@ final class InMemoryCodeHost implements CodeHost {
     @Override
     public void retargetPullRequest(long number) {
         applyWrite(number, state -> {
+            if (state.refusesRetargeting) {
+                throw new CodeHostException("the pull request already exists", 409);
+            }
             state.base = new State().base;
             state.unmetRequirement = state.unmetRequirementAfterRetargeting;
         });

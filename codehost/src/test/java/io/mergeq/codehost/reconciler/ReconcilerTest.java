@@ -124,6 +124,20 @@ class ReconcilerTest {
     }
 
     @Test
+    void childThatCannotBeRetargetedDoesNotBlockLanding() {
+        InMemoryCodeHost.State child = openChild(false);
+        child.refusesRetargeting = true;
+        queue.resolveChange(FIRST, LANDED);
+        assertChildIsWithdrawn();
+
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
+        assertThat(child.status.description()).contains("refuses to change the base");
+        assertThat(child.labelEvent).isNull();
+    }
+
+    @Test
     void childIsCancelledIfItsParentLeftTheQueueDuringItsSubmission() {
         openChild(false);
         queue.cancelChange(FIRST, "mei");
