@@ -23,7 +23,6 @@ package io.mergeq.planner;
  * @param minWasteShare x
  * @param flakeWeight x
  * @param confirmationWeight x
- * @param confirmationThreshold x
  * @param informationLookahead x
  * @param informedDescendantShare x
  * @param wasteRate x
@@ -61,6 +60,8 @@ package io.mergeq.planner;
  * @param minCriticality x
  * @param poolSuspicionWeight x
  * @param poolSaturation x
+ * @param maxLateFalseRejectionProbability x
+ * @param maxVerdictDelay x
  */
 public record PlannerParameters(
         double baseRate,
@@ -82,7 +83,6 @@ public record PlannerParameters(
         double minWasteShare,
         double flakeWeight,
         double confirmationWeight,
-        double confirmationThreshold,
         double informationLookahead,
         double informedDescendantShare,
         double wasteRate,
@@ -119,12 +119,14 @@ public record PlannerParameters(
         double timingExponent,
         double minCriticality,
         double poolSuspicionWeight,
-        double poolSaturation) {
+        double poolSaturation,
+        double maxLateFalseRejectionProbability,
+        double maxVerdictDelay) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
-            /* baseRate= */ 0.38,
+            /* baseRate= */ 0.25,
             /* tailRate= */ 7.4,
-            /* tailStart= */ 2.41,
-            /* tailAdaptation= */ 0.82,
+            /* tailStart= */ 2.15,
+            /* tailAdaptation= */ 0.3,
             /* tailWidth= */ 0.13,
             /* tailPriceExponent= */ 0.56,
             /* unconditionalTailShare= */ 0.22,
@@ -134,16 +136,15 @@ public record PlannerParameters(
             /* forecastSpread= */ 0.46,
             /* evidenceWaitFactor= */ 2.2,
             /* backlogStart= */ 1.1,
-            /* throughputRate= */ 5.2,
+            /* throughputRate= */ 3.5,
             /* throughputExponent= */ 0.36,
             /* pathExponent= */ 1.24,
             /* minWasteShare= */ 0.054,
             /* flakeWeight= */ 2.5,
-            /* confirmationWeight= */ 0.27,
-            /* confirmationThreshold= */ 0.019,
+            /* confirmationWeight= */ 0.4,
             /* informationLookahead= */ 0.76,
             /* informedDescendantShare= */ 0.40,
-            /* wasteRate= */ 2.5,
+            /* wasteRate= */ 5,
             /* arrivalWeight= */ 1.4,
             /* dependentExponent= */ 1.25,
             /* maxDependentCount= */ 200,
@@ -155,7 +156,7 @@ public record PlannerParameters(
             /* poolWeight= */ 0.39,
             /* maxProbeRisk= */ 0.51,
             /* maxPooledChangeRisk= */ 0.020,
-            /* minSlotPrice= */ 0.12,
+            /* minSlotPrice= */ 0.05,
             /* maxSlotPrice= */ 12,
             /* reserveShare= */ 0.015,
             /* preemptionMargin= */ 1.8,
@@ -165,7 +166,7 @@ public record PlannerParameters(
             /* defectSpreadShare= */ 0.27,
             /* opaqueSpreadShare= */ 0.63,
             /* flakyTargetShare= */ 0.05,
-            /* intermittentPrior= */ 0.0007,
+            /* intermittentPrior= */ 0.0003,
             /* intermittentGain= */ 1.5,
             /* hazardWeight= */ 1.1,
             /* hazardCurvature= */ 0.17,
@@ -173,9 +174,11 @@ public record PlannerParameters(
             /* sweepPeriod= */ 0.08,
             /* probeConflictWeight= */ 0.51,
             /* maxFirstProbeRisk= */ 0.078,
-            /* maxIntermittentOdds= */ 0.15,
+            /* maxIntermittentOdds= */ 0.3,
             /* timingExponent= */ 1,
             /* minCriticality= */ 0.0043,
             /* poolSuspicionWeight= */ 0.37,
-            /* poolSaturation= */ 2.2);
+            /* poolSaturation= */ 2.2,
+            /* maxLateFalseRejectionProbability= */ 0.1,
+            /* maxVerdictDelay= */ 2);
 }

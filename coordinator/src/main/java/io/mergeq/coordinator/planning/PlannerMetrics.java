@@ -4,34 +4,38 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The duration of planning rounds, and the planner's lag. Reading them never waits for the planner's thread. */
 final class PlannerMetrics implements MeterBinder {
-    private final CompositeMeterRegistry registries = new CompositeMeterRegistry();
-    private final Timer rounds = Timer.builder("mergeq.planning.round")
-            .description("Duration of planning rounds, including their preparation")
-            .serviceLevelObjectives(Stream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 10_000)
-                    .map(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registries);
+    private final LongSupplier lagMs;
+    private volatile @Nullable Timer rounds;
 
     PlannerMetrics(LongSupplier lagMs) {
-        TimeGauge.builder("mergeq.planner.lag", lagMs::getAsLong, TimeUnit.MILLISECONDS)
-                .description("Age of the oldest committed entry that the planner has not applied")
-                .register(registries);
+        this.lagMs = lagMs;
     }
 
     void recordRound(long durationMs) {
-        rounds.record(Duration.ofMillis(durationMs));
+        Timer timer = rounds;
+        if (timer != null) {
+            timer.record(Duration.ofMillis(durationMs));
+        }
     }
 
     @Override
     public void bindTo(MeterRegistry registry) {
-        registries.add(registry);
+        TimeGauge.builder("mergeq.planner.lag", lagMs::getAsLong, TimeUnit.MILLISECONDS)
+                .description("Age of the oldest committed entry that the planner has not applied")
+                .register(registry);
+        rounds = Timer.builder("mergeq.planning.round")
+                .description("Duration of planning rounds, including their preparation")
+                .serviceLevelObjectives(Stream.of(1, 5, 10, 25, 50, 100, 250, 1_000, 10_000)
+                        .map(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(registry);
     }
 }

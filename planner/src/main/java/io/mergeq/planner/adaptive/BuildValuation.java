@@ -67,10 +67,9 @@ final class BuildValuation {
         this.falseAlarmProbability = isUncertain
                 ? parameters.falseAlarmWeight() * Bounds.min(defect + suspicion, flakeProbability * soundProbability)
                 : 0;
-        this.confirmationNeed =
-                soundProbability * flakeProbability > parameters.confirmationThreshold() * (1 - soundProbability)
-                        ? parameters.confirmationWeight() * (1 - soundProbability)
-                        : 0;
+        this.confirmationNeed = parameters.confirmationWeight()
+                * (defect + belief.getUntestedConflictProbability())
+                / (1.01 - head.blame);
         if (isUncertain) {
             for (Head dependency : dependencies) {
                 baseClarity *= dependency.getLandProbability() < 0.5 ? 1 : 1 - head.estimateExposure(dependency);
@@ -135,7 +134,7 @@ final class BuildValuation {
                     ? 1
                     : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
-        double flakeNeed = parameters.flakeWeight() * soundProbability;
+        double flakeNeed = parameters.flakeWeight();
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {
             flakeNeed *= flakeProbability * path.missingPassCount;
         }

@@ -60,6 +60,11 @@ final class DelayCostModel {
                 + parameters.unconditionalTailShare() * getTailRate(head, getBodyOdds(head, timeMs));
     }
 
+    /** Returns whether a build of {@code head} that starts at {@code nowMs} would end in the tail of the latencies. */
+    boolean isLate(Head head, long nowMs) {
+        return maxTailRate > 0 && nowMs + head.durationMs - head.acceptedAtMs > tailLatencyMs + 0.5 * timeScaleMs;
+    }
+
     private double compressRate(double rate) {
         return parameters.descendantWeight() * rate / (1 + rate / parameters.maxDescendantRate());
     }

@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
@@ -171,7 +172,7 @@ final class HeadEvaluator {
 
     List<Command> proposeCommands(boolean mayPreempt) {
         // Verdicts go in a round of their own, because they change which paths exist.
-        List<Command> commands = verdicts.proposeCommands();
+        List<Command> commands = verdicts.proposeCommands(this::awaitsEvidence);
         if (commands.isEmpty()) {
             SlotLedger ledger = context.queue().getLedger();
             commands = allocator.fundBuilds(ledger, this::evaluateHead, proposedHeads::add);
@@ -181,6 +182,22 @@ final class HeadEvaluator {
             }
         }
         return commands;
+    }
+
+    private boolean awaitsEvidence(Head head) {
+        if (nowMs - head.acceptedAtMs > context.parameters().maxVerdictDelay() * costs.getTimeScaleMs()) {
+            return false;
+        }
+        for (Head dependent : graph.listDependents(head)) {
+            for (Build build : dependent.change.getRunningBuilds()) {
+                if (dependent.defectRisk + dependent.conflictRisk > 0.003
+                        && build.includesDependency(head.change)
+                        && dependent.estimateExposure(head) < 0.7) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private double getSweepPeriodMs() {
@@ -229,8 +246,10 @@ final class HeadEvaluator {
     /** Passes the current land probability of {@code head} to its dependents, and returns how far it has moved. */
     private double publishProbability(Head head) {
         double previous = head.getLandProbability();
-        head.rejectable =
-                1 - head.belief.getBlameProbability() <= context.parameters().maxFalseRejectionProbability();
+        head.rejectable = 1 - head.belief.getBlameProbability()
+                <= (costs.isLate(head, nowMs)
+                        ? context.parameters().maxLateFalseRejectionProbability()
+                        : context.parameters().maxFalseRejectionProbability());
         workCount++;
         boolean hasMoved = head.publishProbability();
         head.updateUncoveredRisk(context.parameters());

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,11 @@ final class VerdictAdvisor {
         headsToCheck.remove(head);
     }
 
-    List<Command> proposeCommands() {
+    List<Command> proposeCommands(Predicate<Head> awaitsEvidence) {
         List<Command> commands = new ArrayList<>();
         // A head stays scheduled until it needs no command, because a command may be dropped.
         for (Iterator<Head> heads = headsToCheck.iterator(); heads.hasNext(); ) {
-            Command command = findCommand(heads.next());
+            Command command = findCommand(heads.next(), awaitsEvidence);
             if (command == null) {
                 heads.remove();
             } else {
@@ -57,11 +58,14 @@ final class VerdictAdvisor {
         return commands;
     }
 
-    private @Nullable Command findCommand(Head head) {
+    private @Nullable Command findCommand(Head head, Predicate<Head> awaitsEvidence) {
         if (head.change.isFailureDeferred() || queue.getMainline().isLanding(head.id)) {
             return null;
         }
         if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
+            if (awaitsEvidence.test(head)) {
+                return null;
+            }
             ConflictEstimate conflict = head.belief.estimateConflict();
             return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
         }

@@ -41,6 +41,17 @@ final class Cause {
         return (failureMask >>> failureIndex & 1) != 0;
     }
 
+    /** Adds to {@link #probabilitySum}. Of two real causes of one change, only the more harmful one counts. */
+    void addProbability(double probability) {
+        Cause real = suspicion.realCause;
+        if (real == null) {
+            probabilitySum += probability;
+        } else if (real.getHarmProbability() < getHarmProbability()) {
+            probabilitySum += probability;
+            real.probabilitySum -= probability;
+        }
+    }
+
     double getHarmProbability() {
         return harmfulOdds / odds;
     }

@@ -118,8 +118,8 @@ final class GroupSampler {
         }
         double inverseTotal = 1 / totalWeight;
         for (int index = 0; index < causes.length; index++) {
-            if (chain.weights[index] > 0 && causes[index].suspicion.realCause == null) {
-                causes[index].probabilitySum += chain.weights[index] * inverseTotal;
+            if (chain.weights[index] > 0) {
+                causes[index].addProbability(chain.weights[index] * inverseTotal);
             }
         }
         for (Cause cause : chain.realCauses) {

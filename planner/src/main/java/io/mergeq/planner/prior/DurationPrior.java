@@ -5,6 +5,9 @@ import io.mergeq.core.PendingChange;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.ChangeSpec;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /** Learns how long builds take, and how well one build of a change predicts the duration of its next. */
@@ -12,6 +15,10 @@ public final class DurationPrior {
     private final MovingAverage meanMs = new MovingAverage(0, 0, 500);
     private final MovingAverage repeatCovariance = new MovingAverage(0, 0, 500);
     private final MovingAverage firstVariance = new MovingAverage(0, 0, 500);
+
+    /** The duration relative to the mean, by the logarithm of the target count. */
+    private final Map<Integer, MovingAverage> ratiosBySize = new HashMap<>();
+
     private final SurvivalCurve passSurvival = new SurvivalCurve();
     private final SurvivalCurve failureSurvival = new SurvivalCurve();
     private final FailureTiming failureTiming = new FailureTiming();
@@ -34,6 +41,7 @@ public final class DurationPrior {
                 .toArray();
         if (durationsMs.length > 0) {
             meanMs.addSample(durationsMs[0]);
+            getSizeRatio(outcome.spec()).addSample(durationsMs[0] / getMeanMs());
             passSurvival.addSample(durationsMs[0] / getMeanMs());
         } else if (meanMs.getMean() > 0) {
             outcome.builds().stream()
@@ -76,7 +84,7 @@ public final class DurationPrior {
 
     /** Returns the expected duration of the next build of {@code change}, if it passes. */
     public double predictDurationMs(PendingChange change, long nowMs) {
-        double mean = getMeanMs();
+        double mean = getMeanMs() * getSizeRatio(change.getSpec()).getMean();
         // A failed or unfinished build gives only a lower bound.
         double observedMs = mean;
         for (Build build : change.getRunningBuilds()) {
@@ -92,6 +100,13 @@ public final class DurationPrior {
         }
         double correlation = firstVariance.getMean() > 0 ? repeatCovariance.getMean() / firstVariance.getMean() : 0.5;
         return mean + Math.max(0, Math.min(1, correlation)) * (observedMs - mean);
+    }
+
+    private MovingAverage getSizeRatio(ChangeSpec change) {
+        int sizeClass = change.affectsAllTargets()
+                ? 0
+                : Integer.numberOfLeadingZeros(change.targets().size()) / 2;
+        return ratiosBySize.computeIfAbsent(sizeClass, unused -> new MovingAverage(1, 3, 200));
     }
 
     private static double getDurationMs(BuildRecord build) {

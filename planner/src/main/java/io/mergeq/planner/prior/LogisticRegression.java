@@ -22,8 +22,9 @@ final class LogisticRegression {
         return 1 / (1 + Math.exp(-computeDotProduct(weights, features)));
     }
 
-    void addSample(double[] features, boolean positive) {
-        double probability = predictProbability(features);
+    /** Adds a sample whose odds are {@code oddsFactor} times those that its features predict, for other reasons. */
+    void addSample(double[] features, double oddsFactor, boolean positive) {
+        double probability = 1 / (1 + Math.exp(-computeDotProduct(weights, features)) / oddsFactor);
         double curvature = Math.max(1e-3, probability * (1 - probability));
         double[] direction = new double[weights.length];
         for (int row = 0; row < weights.length; row++) {

@@ -35,13 +35,15 @@ final class RateModel {
     /** Adds a sample in which the event happened on one of {@code blamedTargets}, or did not happen if that is empty. */
     void addSample(ChangeSpec change, List<String> blamedTargets) {
         double baseRate = getBaseRate(change);
+        // What the author explains, such as a bot's wave of defects, must not raise the rates of other changes.
+        double authorMultiplier = authors.getMultiplier(change.author());
         List<String> author = List.of(change.author());
         authors.addSample(
                 author,
                 baseRate * targets.getMeanMultiplier(change.targets()),
                 blamedTargets.isEmpty() ? List.of() : author);
-        targets.addSample(change.targets(), baseRate, blamedTargets);
-        regression.addSample(getFeatures(change), !blamedTargets.isEmpty());
+        targets.addSample(change.targets(), baseRate * authorMultiplier, blamedTargets);
+        regression.addSample(getFeatures(change), authorMultiplier, !blamedTargets.isEmpty());
     }
 
     private double getBaseRate(ChangeSpec change) {
