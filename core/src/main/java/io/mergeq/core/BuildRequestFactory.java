@@ -69,9 +69,14 @@ final class BuildRequestFactory {
         Map<Long, BuildRequest.TreeChange> changesBySequence = new TreeMap<>();
         for (ChangeId descendant : ids) {
             ChangeId id = descendant;
-            while (id != null && visitedIds.add(id) && !wasLandedAtFunding(id, build)) {
+            while (id != null && visitedIds.add(id)) {
+                PendingChange change = state.graph.findChange(id);
+                if (change == null && wasLandedAtFunding(id, build)) {
+                    break;
+                }
                 Submission submission = Objects.requireNonNull(state.findSubmission(id));
-                changesBySequence.put(getSequence(id), submission.toTreeChange());
+                changesBySequence.put(
+                        change != null ? change.getSequence() : getFinalSequence(id), submission.toTreeChange());
                 id = submission.spec().parent();
             }
         }
@@ -92,11 +97,8 @@ final class BuildRequestFactory {
                 .toList();
     }
 
-    private long getSequence(ChangeId id) {
-        PendingChange change = state.graph.findChange(id);
-        return change != null
-                ? change.getSequence()
-                : Objects.requireNonNull(state.history.findChange(id)).outcome().sequence();
+    private long getFinalSequence(ChangeId id) {
+        return Objects.requireNonNull(state.history.findChange(id)).outcome().sequence();
     }
 
     private boolean wasLandedAtFunding(ChangeId id, BuildSpec build) {

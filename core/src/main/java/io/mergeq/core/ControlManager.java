@@ -55,9 +55,8 @@ final class ControlManager implements Command.Control.Visitor<CommandRejectedExc
     public void visit(Command.PauseLanding command) {
         state.controls = state.controls.withLandingPause(
                 new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent()));
-        state.graph.getChanges().stream()
-                .takeWhile(PendingChange::isPrioritized)
-                .forEach(verdicts::scheduleEvaluation);
+        state.graph.orderStale = true;
+        state.graph.getChanges().stream().filter(PendingChange::isPrioritized).forEach(verdicts::scheduleEvaluation);
     }
 
     @Override

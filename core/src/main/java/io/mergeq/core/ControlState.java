@@ -1,6 +1,7 @@
 package io.mergeq.core;
 
 import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.queue.MoveLimit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 public record ControlState(
         long version,
         List<Command.ApplyControl> recentRequests,
-        @Nullable LandingPause landingPause) {
+        @Nullable LandingPause landingPause,
+        MoveLimit moveLimit) {
     static final int MAX_REQUEST_COUNT = 2_000;
-    static final ControlState EMPTY = new ControlState(0, List.of(), null);
+    static final ControlState EMPTY = new ControlState(0, List.of(), null, MoveLimit.EMPTY);
 
     public ControlState {
         recentRequests = List.copyOf(recentRequests);
@@ -28,16 +30,21 @@ public record ControlState(
                 version + 1,
                 Stream.concat(recentRequests.stream().skip(expiredCount), Stream.of(request))
                         .toList(),
-                landingPause);
+                landingPause,
+                moveLimit);
     }
 
     ControlState withLandingPause(@Nullable LandingPause pause) {
-        return new ControlState(version, recentRequests, pause);
+        return new ControlState(version, recentRequests, pause, moveLimit);
+    }
+
+    ControlState withMoveLimit(MoveLimit limit) {
+        return new ControlState(version, recentRequests, landingPause, limit);
     }
 
     /** Returns the same settings at a version of at least {@code minVersion}, at which every earlier request is stale. */
     ControlState withNewEpoch(long minVersion) {
-        return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause);
+        return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause, moveLimit);
     }
 
     /** Returns the requests applied since the version was {@code observedVersion}, or throws if some have expired. */

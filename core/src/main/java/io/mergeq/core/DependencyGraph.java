@@ -97,7 +97,7 @@ final class DependencyGraph {
         if (change.pendingParent != null) {
             change.pendingParent.pendingChildren.add(change);
         }
-        orderStale |= change.urgent || change.prioritized;
+        orderStale |= change.urgent || change.isPrioritized();
         changesById.put(spec.id(), change);
         changesBySequence.put(change.getSequence(), change);
         changesByAuthor
@@ -106,7 +106,7 @@ final class DependencyGraph {
     }
 
     void removeChange(PendingChange change) {
-        orderStale |= change.prioritized;
+        orderStale |= change.isPrioritized();
         changesById.remove(change.getId());
         changesBySequence.remove(change.getSequence());
         changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
@@ -131,11 +131,11 @@ final class DependencyGraph {
         change.resolved = true;
     }
 
-    /** Moves {@code change} to its rank with or without priority, and returns the change that then follows it. */
+    /** Moves {@code change} to the rank of {@code moveBarrier}, and returns the change that then follows it. */
     @Nullable
-    PendingChange moveChange(PendingChange change, boolean prioritized) {
+    PendingChange moveChange(PendingChange change, @Nullable Long moveBarrier) {
         forEachContainingQueue(change, queue -> queue.removeChange(change));
-        change.prioritized = prioritized;
+        change.moveBarrier = moveBarrier;
         forEachContainingQueue(change, queue -> queue.insertChange(change));
         return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
     }

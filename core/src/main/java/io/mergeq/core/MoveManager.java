@@ -11,9 +11,11 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the urgent changes and their stack ancestors ahead of all others. Each of the two groups is in order of sequence.
+ * Keeps the urgent changes and their stack ancestors as far ahead as the {@link MoveLimit} allows. During a pause the
+ * other changes cannot land anyway, so no limit applies.
  *
  * <p>A move reverses the edges with the conflicting changes that it passes. A build that includes a change which now follows
  * its head is refuted, and a build that lacks a new dependency assumes that this dependency does not land.
@@ -47,7 +49,7 @@ final class MoveManager {
         NavigableSet<PendingChange> current = new TreeSet<>(Comparator.comparingLong(PendingChange::getSequence));
         NavigableSet<PendingChange> expected = new TreeSet<>(current.comparator());
         for (PendingChange change : state.graph.getChanges()) {
-            if (change.prioritized) {
+            if (change.isPrioritized()) {
                 current.add(change);
             }
             PendingChange ancestor = change.urgent ? change : null;
@@ -59,12 +61,15 @@ final class MoveManager {
         Set<PendingChange> affectedChanges = new LinkedHashSet<>();
         for (PendingChange change : current.descendingSet()) {
             if (!expected.contains(change)) {
-                moveChange(change, false, affectedChanges);
+                moveChange(change, null, affectedChanges);
             }
         }
+        long queueBarrier =
+                state.getLandingPause() == null ? state.controls.moveLimit().computeBarrier(state.timeMs) : 0;
         for (PendingChange change : expected) {
-            if (!change.prioritized) {
-                moveChange(change, true, affectedChanges);
+            long barrier = Math.min(queueBarrier, change.getSequence());
+            if (change.computeRank(barrier) < change.getRank()) {
+                moveChange(change, barrier, affectedChanges);
             }
         }
         return affectedChanges;
@@ -72,7 +77,7 @@ final class MoveManager {
 
     /** Returns whether {@code change} may have failed only because it needs an earlier change that it was moved ahead of. */
     static boolean mayLackPrerequisite(PendingChange change, Verdict verdict) {
-        if (!change.prioritized
+        if (!change.isPrioritized()
                 || !(verdict instanceof Verdict.Failed failed)
                 || failed.reason() != FailureReason.BUILD_FAILED) {
             return false;
@@ -96,18 +101,23 @@ final class MoveManager {
         }
     }
 
-    private void moveChange(PendingChange change, boolean prioritized, Set<PendingChange> affectedChanges) {
-        long rank = change.computeRank(prioritized);
-        List<PendingChange> passedChanges = prioritized
+    private void moveChange(PendingChange change, @Nullable Long barrier, Set<PendingChange> affectedChanges) {
+        long rank = change.computeRank(barrier);
+        boolean movesAhead = rank < change.getRank();
+        List<PendingChange> passedChanges = movesAhead
                 ? change.getDependencies().stream()
                         .filter(other -> other.getRank() > rank)
                         .toList()
                 : change.getDependents().stream()
                         .filter(other -> other.getRank() < rank)
                         .toList();
-        PendingChange successor = state.graph.moveChange(change, prioritized);
+        PendingChange successor = state.graph.moveChange(change, barrier);
         state.events.add(new QueueEvent.ChangeMoved(change.getId(), successor == null ? null : successor.getId()));
-        if (prioritized) {
+        if (movesAhead && !passedChanges.isEmpty()) {
+            state.controls =
+                    state.controls.withMoveLimit(state.controls.moveLimit().withMove(state.timeMs, state.nextSequence));
+        }
+        if (movesAhead) {
             reverseEdges(List.of(change), passedChanges);
         } else {
             reverseEdges(passedChanges, List.of(change));

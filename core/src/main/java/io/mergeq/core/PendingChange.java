@@ -26,7 +26,7 @@ public final class PendingChange {
     static final int MAX_INCONCLUSIVE_BUILDS = 32;
 
     /** Exceeds every sequence. */
-    private static final long PRIORITY_RANK_OFFSET = 1L << 40;
+    private static final long RANKS_PER_SEQUENCE = 1L << 31;
 
     private ChangeSpec spec;
     private long sequence;
@@ -65,7 +65,10 @@ public final class PendingChange {
     int requiredPassCount = 1;
     int fundedBuildCount;
     boolean urgent;
-    boolean prioritized;
+
+    /** The smallest sequence that the change has been moved ahead of, or null if it is in its original position. */
+    @Nullable
+    Long moveBarrier;
 
     /** Marks the change while {@link Conflicts} merges queues. */
     boolean visited;
@@ -105,11 +108,11 @@ public final class PendingChange {
 
     /** Returns the key of {@link #QUEUE_ORDER}. Every dependency has a smaller one. Only a move or a release changes it. */
     public long getRank() {
-        return computeRank(prioritized);
+        return computeRank(moveBarrier);
     }
 
-    long computeRank(boolean withPriority) {
-        return withPriority ? sequence - PRIORITY_RANK_OFFSET : sequence;
+    long computeRank(@Nullable Long barrier) {
+        return barrier == null ? (sequence + 1) * RANKS_PER_SEQUENCE - 1 : barrier * RANKS_PER_SEQUENCE + sequence;
     }
 
     public long getAcceptedAtMs() {
@@ -135,9 +138,9 @@ public final class PendingChange {
         return urgent;
     }
 
-    /** Returns whether the change was moved ahead of the others, because it or a stack descendant is urgent. */
+    /** Returns whether the change was moved ahead, because it or a stack descendant is urgent. */
     public boolean isPrioritized() {
-        return prioritized;
+        return moveBarrier != null;
     }
 
     /** Returns the stack parent while that is pending. It is always one of {@link #getDependencies}. */
@@ -243,7 +246,7 @@ public final class PendingChange {
 
     void resetForRelease(long newSequence) {
         sequence = newSequence;
-        prioritized = false;
+        moveBarrier = null;
         holdReason = null;
         resolved = false;
     }

@@ -47,7 +47,7 @@ public record QueueSnapshot(
             @Nullable HoldReason holdReason,
             int fundedBuildCount,
             List<BuildRecord> builds,
-            boolean prioritized,
+            @Nullable Long moveBarrier,
             List<ChangeId> landedReferrers) {}
 
     /** Returns this state without the closed sessions, and with no future build id below {@code minBuildId}. */

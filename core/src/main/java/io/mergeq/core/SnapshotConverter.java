@@ -27,7 +27,7 @@ final class SnapshotConverter {
                         change.holdReason,
                         change.fundedBuildCount,
                         change.getBuilds().stream().map(Build::getRecord).toList(),
-                        change.prioritized,
+                        change.moveBarrier,
                         List.copyOf(change.landedReferrers)))
                 .toList();
         List<BuildRecord> orphanedBuilds = state.ledger.getChargedBuilds().stream()
@@ -99,7 +99,7 @@ final class SnapshotConverter {
             QueueSnapshot.Change stored, QueueState state, DependencyAccumulator accumulator) {
         PendingChange change = new PendingChange(stored.submission().spec(), stored.sequence(), stored.acceptedAtMs());
         change.urgent = stored.urgent();
-        change.prioritized = stored.prioritized();
+        change.moveBarrier = stored.moveBarrier();
         change.landedReferrers.addAll(stored.landedReferrers());
         change.fundedBuildCount = stored.fundedBuildCount();
         change.holdReason = stored.holdReason();

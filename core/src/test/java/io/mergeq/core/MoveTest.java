@@ -8,6 +8,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.MoveLimit;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.stream.Stream;
@@ -98,6 +99,25 @@ class MoveTest {
         assertThat(queue.getView().getPendingChanges()).hasToString("[a, b]");
         setUrgent("a", true);
         assertThat(queue.getView().getPendingChanges()).hasToString("[b]");
+    }
+
+    @Test
+    void changeIsPassedInAtMostTwoRoundsUnlessLandingIsPaused() {
+        for (String id : List.of("first", "second")) {
+            queue.advanceTime(MoveLimit.ROUND_DURATION_MS);
+            for (String suffix : List.of("-1", "-2")) {
+                queue.submitChange(id + suffix, "t");
+                setUrgent(id + suffix, true);
+                queue.landChange(id + suffix);
+            }
+        }
+        queue.advanceTime(MoveLimit.ROUND_DURATION_MS);
+        Stream.of("later", "third").forEach(id -> queue.submitChange(id, "t"));
+
+        setUrgent("third", true);
+        assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix, third, later]");
+        queue.applyCommand(new Command.PauseLanding("incident", "admin", true));
+        queue.landChange("third");
     }
 
     private List<QueueEvent> setUrgent(String id, boolean urgent) {

@@ -125,6 +125,10 @@ final class TestQueue {
                 .forEach(check -> finishBuild(check.getSpec(), BuildResult.PASSED));
     }
 
+    void advanceTime(long durationMs) {
+        machine.applyCommand(getView().getTimeMs() + durationMs, new Command.AdvanceTime());
+    }
+
     QueueView getView() {
         return machine.getView();
     }

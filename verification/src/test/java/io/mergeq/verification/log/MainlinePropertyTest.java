@@ -16,6 +16,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.MoveLimit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,9 @@ class MainlinePropertyTest {
 
     private void applyCommand(Command command) {
         replica = QueueStateMachine.restoreSnapshot(replica.createSnapshot(), replicaHistory);
-        Transition transition = machine.applyCommand(queue.getTimeMs() + 1, command);
+        Transition transition = machine.applyCommand(
+                queue.getTimeMs() + (command instanceof Command.SetChangeUrgent ? MoveLimit.ROUND_DURATION_MS : 1),
+                command);
         assertThat(replica.applyCommand(transition.timeMs(), command)).isEqualTo(transition);
         converter.convertTransition(transition).forEach(checker::checkEntry);
         for (Build build : replica.getView().getLedger().getChargedBuilds()) {
