@@ -1,5 +1,7 @@
 # The restart gate and storage checks
 
+The gate no longer waits for every peer, and a lagging node no longer votes; see [dead-coordinator.md](dead-coordinator.md).
+
 ## Problem
 Raft assumes that a disk forgets nothing. `RestartTest` commits 100 values on three nodes and 100 more on two, rolls one of
 the two back, and stops or mutes the other. With the gate disabled, a linearizable read returned 100 of the 200 acknowledged

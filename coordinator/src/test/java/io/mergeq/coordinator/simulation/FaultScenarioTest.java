@@ -96,6 +96,9 @@ class FaultScenarioTest {
         SlotLedger ledger = cluster.monitor.getCommittedView().getLedger();
         assertThat(observed.runningExecutions).hasSameSizeAs(cluster.workers);
 
+        // The heartbeats that arrive during this pause are answered just after the workers pause.
+        cluster.getCoordinators().forEach(host -> host.getProcess().pause(300));
+        environment.advanceTime(300);
         for (WorkerSession session : ledger.getSessions()) {
             cluster.workers.stream()
                     .map(WorkerHost::getProcess)
