@@ -93,6 +93,8 @@ final class FailureConfirmation {
                 && VerdictRules.streamFailedBuildsWith(change)
                         .map(BuildFailure::of)
                         .anyMatch(second -> !second.equals(first)
+                                && (!second.getWorkerName().equals(first.getWorkerName())
+                                        || isOnlyWorker(first.getWorkerName()))
                                 && isTrustedWorker(second.getWorkerName(), baseline)
                                 && ((first.namedTargets().isEmpty()
                                                 || second.namedTargets().isEmpty())
@@ -137,11 +139,14 @@ final class FailureConfirmation {
             return true;
         }
         if (workerName.equals(baseline.failure.getWorkerName())) {
-            return !state.ledger.hasActiveWorker(name -> !name.equals(workerName))
-                    && hasPassedSince(workerName, baseline);
+            return isOnlyWorker(workerName) && hasPassedSince(workerName, baseline);
         }
         // Workers that run one build each can never show a pass.
         return hasPassedSince(workerName, baseline) || !state.ledger.hasActiveWorker(checkWorkerName::equals);
+    }
+
+    private boolean isOnlyWorker(String workerName) {
+        return !state.ledger.hasActiveWorker(name -> !name.equals(workerName));
     }
 
     private boolean hasPassedSince(String workerName, Baseline baseline) {

@@ -56,11 +56,16 @@ final class MainlineFaultTracker {
         if (attribution.farmStreak.score() < OUTAGE_SCORE) {
             attribution.farmStreak = attribution.farmStreak.withFailure(failure.getTargets(), 1);
         }
-        Fault fault = attribution.mainlineFault;
-        if (attribution.outage == null && fault != null && attribution.farmStreak.score() >= OUTAGE_SCORE) {
-            setOutage(new Outage(state.timeMs, fault.build(), /* pausesFunding= */ true));
+        detectOutage();
+    }
+
+    /** A few failing workers can cause the streak and one failed check, so an outage also needs a breakage. */
+    private void detectOutage() {
+        MainlineBreakage breakage = attribution.breakage;
+        if (attribution.outage == null && breakage != null && attribution.farmStreak.score() >= OUTAGE_SCORE) {
+            setOutage(new Outage(state.timeMs, breakage.build(), /* pausesFunding= */ true));
             attribution.workers.replaceAll((name, health) -> health.withStreak(FailureStreak.EMPTY));
-            state.events.add(new AttributionEvent.OutageBegan(fault.build()));
+            state.events.add(new AttributionEvent.OutageBegan(breakage.build()));
             builds.discardFailures(this::isOutageFailure);
         }
     }
@@ -109,6 +114,7 @@ final class MainlineFaultTracker {
             state.events.add(new MainlineEvent.MainlineBroken(breakage));
         }
         attribution.breakage = breakage;
+        detectOutage();
         if (!attribution.isFundingPaused()) {
             holds.releaseDueChanges();
             holdFailingChanges();

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** The events of one replay, selected from the cluster's log and with the workload's ids. */
 final class ReplayLog {
     private final Map<String, String> workloadIdsByClusterId = new HashMap<>();
+    private final Set<String> workloadTargets = new HashSet<>();
     private final Consumer<LogEntry> output;
     private final Set<String> finalChanges = new HashSet<>();
     private final Set<String> chargedBuilds = new HashSet<>();
@@ -24,6 +25,7 @@ final class ReplayLog {
 
     ReplayLog(Workload workload, String idPrefix, int clusterBudget, Consumer<LogEntry> output) {
         this.output = output;
+        workload.changes().forEach(change -> workloadTargets.addAll(change.targets()));
         workload.changes().forEach(change -> workloadIdsByClusterId.put(idPrefix + change.id(), change.id()));
         if (clusterBudget != workload.header().budget()) {
             output.accept(new LogEntry(0, new LogEvent.BudgetChanged(clusterBudget, null)));
@@ -80,12 +82,14 @@ final class ReplayLog {
                 chargedBuilds.size());
     }
 
-    /** Returns whether {@code event} is about a check of the mainline that was funded while own changes were pending. */
+    /** Returns whether {@code event} is about a check of the mainline for own changes. Another client's may have another duration. */
     private boolean isOwnCheck(LogEvent event) {
         return event instanceof BuildEvent build
                 && ChangeId.MAINLINE.value().equals(build.head())
-                && (event instanceof LogEvent.BuildFunded
+                && (event instanceof LogEvent.BuildFunded funded
                         ? acceptedCount > finalChanges.size()
+                                && funded.targets() != null
+                                && workloadTargets.containsAll(funded.targets())
                         : chargedBuilds.contains(build.build()));
     }
 

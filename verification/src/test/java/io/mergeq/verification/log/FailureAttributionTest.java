@@ -145,6 +145,20 @@ class FailureAttributionTest {
     }
 
     @Test
+    void doesNotTakeFailingWorkersForAnOutage() {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 9, 4);
+        farm.setModel(run -> run.workerName().compareTo("worker-3") < 0 ? FAST_FAILURE : PASS);
+        farm.submitChange("first", "other");
+        farm.runMinutes(1);
+        farm.submitChanges("c", 40, 40);
+        farm.runMinutes(40);
+
+        assertThat(farm.listChanges(FinalState.LANDED)).hasSize(41);
+        assertThat(farm.listEvents(LogEvent.OutageBegan.class)).isEmpty();
+        assertThat(farm.listEvents(LogEvent.WorkerQuarantined.class)).hasSize(3);
+    }
+
+    @Test
     void survivesAMajorityOfFailingWorkers() {
         VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 5, 2);
         farm.setModel(run -> run.workerName().equals("worker-4") ? PASS : FAST_FAILURE);

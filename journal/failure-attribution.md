@@ -1,0 +1,58 @@
+# Whose fault is a failed build?
+
+## Problem
+
+Two failures with assumptions that held failed a change. In an outage, on a mainline that broke without a push, or on one
+worker that lacks a tool, valid changes meet that rule within seconds. The `incidents` profile lost 157 of them.
+
+## The rule
+
+A passing build of the mainline *after* the failures proves little, because the incident may have ended in between. The rule
+that needs no guess about time is fail, pass, fail in funding order: no single interval covers both failures and spares the
+check. It became the general rule. Its cost on a busy queue was the surprise.
+
+Simulated p99 in minutes, with the planner of 0.2.0 and the seeds of the Python generator:
+
+| Rule | `peak`, seed 2 | `peak`, mean of seeds 1-4 | Deferred failures, mean wait |
+| --- | --- | --- | --- |
+| None (wrong verdicts) | 48.5 | 52.3 | |
+| Always fail, pass, fail | 481 | 518 | 52%, 16 min |
+| The same, counting early probes as the first failure | 374 | 414 | 52%, 15 min |
+| Only a passing check, funded at the first failure | 55.1 | | 62%, 8 min |
+| The same, counting early probes | 52.9 | | 59%, 8 min |
+| Checks funded in advance; the third build only if no neighbouring build passed | 49.6 | 55.5 | 9%, 4 min |
+| The same, counting early probes (chosen) | 49.1 | 52.4 | 7%, 4 min |
+
+I had expected the confirming builds to hide behind the rebuilds that dependents need anyway. They do not: on a busy target
+each defect becomes provable only when the previous one is final, so the waits add up, and the queue collapses.
+
+Checks in advance take 1% of the budget in the simulator, where every check lasts 1,110 s. A real check of many targets may
+take longer. It is cancelled after two average builds, and then the fourth or fifth row applies.
+
+When the planner began to put dependencies into probes, few probes counted as early failures any more, and `intermittent`
+went from 55 to 76 on seed 1. Counting any failure whose included dependencies on that target have landed gave 53. That
+profile remains unstable: seeds 2 and 3 gave 55 and 141, against 71 and 72 without attribution.
+
+Considered and not built:
+
+| Option | Why not |
+| --- | --- |
+| Take any passed build of the target as the check | The build may include a pending fix of the mainline |
+| Check only once two changes fail on a target | It rejects the first change of every incident |
+| Move a deferred change to the tail | It needs a new matching failure behind its former dependents, which about doubles its time to fail |
+| Hold every change in an outage | It discards the order and the running builds, and waits 1,110 s for a pass |
+
+## What the tests and runs found
+
+- A retry funded shortly *before* a batched check first counted as the third build. A seeded test with random faults ended an
+  outage inside that tolerance and failed a valid change. The tolerance is gone.
+- On a busy queue, both failures could come from one worker that then recovered and passed the check. They now need two workers.
+- The quarantine read the builds of a final change, which a snapshot lacks, so a restored replica diverged.
+- The timer for the end of an outage was set before the check that it times was funded. An idle queue resumed 7 minutes late.
+- On a cluster, 5 failing workers of 100 produced 12 failures in a row and one failed check, which then counted as an outage
+  and lifted their quarantines again and again. An outage now needs a second failed check.
+
+## Intermittent defects
+
+A fixed rule, such as two passes after any failure, would also delay every change that flaked, and flakes cause half of the
+slowest landings. So the planner sets the number of passes with `RequirePasses`, and the state machine only enforces it.
