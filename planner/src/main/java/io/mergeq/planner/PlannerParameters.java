@@ -6,74 +6,64 @@ package io.mergeq.planner;
  *
  * @param baseRate the cost rate of any change's latency
  * @param tailRate the further cost rate of a latency in the tail, at a slot price of 1
- * @param tailStart x
- * @param tailAdaptation x
- * @param tailWidth x
- * @param tailPriceExponent x
- * @param unconditionalTailShare x
- * @param descendantWeight x
- * @param maxDescendantRate x
- * @param minReadyProbability x
- * @param forecastSpread x
- * @param evidenceWaitFactor x
- * @param backlogStart x
- * @param throughputRate x
- * @param throughputExponent x
- * @param pathExponent x
- * @param minWasteShare x
- * @param flakeWeight x
- * @param confirmationWeight x
- * @param informationLookahead x
- * @param informedDescendantShare x
- * @param wasteRate x
- * @param arrivalWeight x
- * @param dependentExponent x
- * @param maxDependentCount x
- * @param earlyRefutationShare x
- * @param suspicionWeight x
- * @param conflictWeight x
- * @param falseAlarmWeight x
- * @param probeWeight x
- * @param poolWeight x
- * @param maxProbeRisk x
- * @param maxPooledChangeRisk x
- * @param minSlotPrice x
- * @param maxSlotPrice x
- * @param reserveShare x
- * @param preemptionMargin x
- * @param elapsedWeight x
- * @param maxFalseRejectionProbability x
- * @param conflictPriorWeight x
- * @param defectSpreadShare x
- * @param opaqueSpreadShare x
- * @param flakyTargetShare x
- * @param intermittentPrior x
- * @param intermittentGain x
- * @param hazardWeight x
- * @param hazardCurvature x
- * @param descendantWasteRate x
- * @param sweepPeriod x
- * @param probeConflictWeight x
- * @param maxFirstProbeRisk x
- * @param maxIntermittentOdds x
- * @param timingExponent x
- * @param minCriticality x
- * @param poolSuspicionWeight x
- * @param poolSaturation x
- * @param maxLateFalseRejectionProbability x
- * @param maxVerdictDelay x
+ * @param tailPriceExponent how fast {@code tailRate} falls with the slot price, since a backlog needs throughput first
+ * @param tailStart the latency at which the tail starts in a queue that keeps up
+ * @param tailAdaptation the exponent with which that start follows the recent latencies
+ * @param tailWidth the width of the logistic step at the tail's start
+ * @param unconditionalTailShare the share of a head's tail rate that counts even if its ancestors finish later
+ * @param descendantWeight the weight of the descendants' delay in the value of deciding a head
+ * @param hazardCurvature how fast a change's delay loses weight when several of its ancestors are late
+ * @param forecastSpread the width of the error in a forecast of a build's finish time
+ * @param evidenceWaitFactor the number of results that it takes to settle the outcome of a dependency
+ * @param backlogStart the queue index, in budgets, from which builds are discounted
+ * @param throughputRate the gain from running a necessary build now instead of when slots may cost more
+ * @param throughputExponent how fast that gain falls with the probability that the build is necessary
+ * @param pathExponent the exponent of a path's probability, which lowers the value of unlikely paths
+ * @param minWasteShare bounds the value of a build that is certain to be necessary
+ * @param flakeWeight the weight of a hedge's protection against flakes
+ * @param confirmationWeight the weight of a hedge's confirmation of a first failure
+ * @param informationLookahead the time from a result until the builds that it informs have finished
+ * @param informedDescendantWeight the weight of the descendants' delay in the value of a result
+ * @param dependentWasteRate the rate at which one dependent wastes slots while a head's outcome is unknown
+ * @param dependentExponent how fast that rate rises with the number of dependents
+ * @param descendantWasteRate the same rate for one transitive dependent
+ * @param arrivalWeight the weight of dependents that are expected to arrive
+ * @param maxDependentCount the limit that the counts of dependents approach
+ * @param earlyRefutationShare the probability that a path which does not hold is refuted before its build finishes
+ * @param suspicionWeight the weight of settling whether a suspect is to blame
+ * @param conflictWeight the weight of finding a conflict of the head
+ * @param probeWeight the weight of what a probe reveals about its head
+ * @param probeConflictWeight the further weight of the head's conflicts in a probe
+ * @param poolWeight the weight of what a probe reveals about conflicts among its dependencies
+ * @param poolSaturation the number of probes that it takes to locate a conflict
+ * @param maxPooledChangeRisk a probe includes no dependency that is likelier to fail it alone; 0 includes none
+ * @param maxFirstProbeRisk the expected number of dependencies that fail a head's first probe, or a suspect's
+ * @param maxProbeRisk the same for any other probe
+ * @param minSlotPrice the price while slots are plentiful, which sets the build minutes of a lightly loaded queue
+ * @param maxSlotPrice the price of the last free slot
+ * @param reserveShare the last share of the slots, over which the price rises
+ * @param preemptionMargin a waiting candidate preempts a build if its value is greater by this multiple
+ * @param maxFalseRejectionProbability a change is failed only if it is at most this likely to be sound
+ * @param maxLateFalseRejectionProbability the same once one more build would make the change and its dependents late
+ * @param maxVerdictDelay the age up to which a failure waits for informative builds that it would refute
+ * @param maxIntermittentOdds a change needs further passes while the odds of an intermittent defect are greater
+ * @param intermittentPrior the probability of an intermittent defect if none has been observed
+ * @param intermittentGain the ratio of all intermittent defects to the observed ones
+ * @param flakyTargetShare the share of all flakes that are due to targets which have become flaky
+ * @param timingExponent the weight of a failed build's duration as evidence; 0 ignores it
+ * @param defectSpreadShare the share of a change's other targets that its defect on one target breaks too
+ * @param opaqueSpreadShare the same for failures that name no target
  */
 public record PlannerParameters(
         double baseRate,
         double tailRate,
+        double tailPriceExponent,
         double tailStart,
         double tailAdaptation,
         double tailWidth,
-        double tailPriceExponent,
         double unconditionalTailShare,
         double descendantWeight,
-        double maxDescendantRate,
-        double minReadyProbability,
+        double hazardCurvature,
         double forecastSpread,
         double evidenceWaitFactor,
         double backlogStart,
@@ -84,55 +74,46 @@ public record PlannerParameters(
         double flakeWeight,
         double confirmationWeight,
         double informationLookahead,
-        double informedDescendantShare,
-        double wasteRate,
-        double arrivalWeight,
+        double informedDescendantWeight,
+        double dependentWasteRate,
         double dependentExponent,
+        double descendantWasteRate,
+        double arrivalWeight,
         double maxDependentCount,
         double earlyRefutationShare,
         double suspicionWeight,
         double conflictWeight,
-        double falseAlarmWeight,
         double probeWeight,
+        double probeConflictWeight,
         double poolWeight,
-        double maxProbeRisk,
+        double poolSaturation,
         double maxPooledChangeRisk,
+        double maxFirstProbeRisk,
+        double maxProbeRisk,
         double minSlotPrice,
         double maxSlotPrice,
         double reserveShare,
         double preemptionMargin,
-        double elapsedWeight,
         double maxFalseRejectionProbability,
-        double conflictPriorWeight,
-        double defectSpreadShare,
-        double opaqueSpreadShare,
-        double flakyTargetShare,
+        double maxLateFalseRejectionProbability,
+        double maxVerdictDelay,
+        double maxIntermittentOdds,
         double intermittentPrior,
         double intermittentGain,
-        double hazardWeight,
-        double hazardCurvature,
-        double descendantWasteRate,
-        double sweepPeriod,
-        double probeConflictWeight,
-        double maxFirstProbeRisk,
-        double maxIntermittentOdds,
+        double flakyTargetShare,
         double timingExponent,
-        double minCriticality,
-        double poolSuspicionWeight,
-        double poolSaturation,
-        double maxLateFalseRejectionProbability,
-        double maxVerdictDelay) {
+        double defectSpreadShare,
+        double opaqueSpreadShare) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
             /* baseRate= */ 0.25,
             /* tailRate= */ 7.4,
-            /* tailStart= */ 2.15,
+            /* tailPriceExponent= */ 0.56,
+            /* tailStart= */ 2.05,
             /* tailAdaptation= */ 0.3,
             /* tailWidth= */ 0.13,
-            /* tailPriceExponent= */ 0.56,
             /* unconditionalTailShare= */ 0.22,
-            /* descendantWeight= */ 1.9,
-            /* maxDescendantRate= */ 560,
-            /* minReadyProbability= */ 0.019,
+            /* descendantWeight= */ 1.7,
+            /* hazardCurvature= */ 0.17,
             /* forecastSpread= */ 0.46,
             /* evidenceWaitFactor= */ 2.2,
             /* backlogStart= */ 1.1,
@@ -143,42 +124,34 @@ public record PlannerParameters(
             /* flakeWeight= */ 2.5,
             /* confirmationWeight= */ 0.4,
             /* informationLookahead= */ 0.76,
-            /* informedDescendantShare= */ 0.40,
-            /* wasteRate= */ 5,
+            /* informedDescendantWeight= */ 0.7,
+            /* dependentWasteRate= */ 5,
+            /* dependentExponent= */ 0.25,
+            /* descendantWasteRate= */ 0.28,
             /* arrivalWeight= */ 1.4,
-            /* dependentExponent= */ 1.25,
             /* maxDependentCount= */ 200,
-            /* earlyRefutationShare= */ 0.18,
+            /* earlyRefutationShare= */ 0.15,
             /* suspicionWeight= */ 0.68,
             /* conflictWeight= */ 1.1,
-            /* falseAlarmWeight= */ 0.11,
             /* probeWeight= */ 0.93,
+            /* probeConflictWeight= */ 0.51,
             /* poolWeight= */ 0.39,
-            /* maxProbeRisk= */ 0.51,
-            /* maxPooledChangeRisk= */ 0.020,
-            /* minSlotPrice= */ 0.05,
+            /* poolSaturation= */ 2.2,
+            /* maxPooledChangeRisk= */ 0.02,
+            /* maxFirstProbeRisk= */ 0.06,
+            /* maxProbeRisk= */ 0.5,
+            /* minSlotPrice= */ 0.08,
             /* maxSlotPrice= */ 12,
             /* reserveShare= */ 0.015,
-            /* preemptionMargin= */ 1.8,
-            /* elapsedWeight= */ 0.91,
+            /* preemptionMargin= */ 3,
             /* maxFalseRejectionProbability= */ 0.017,
-            /* conflictPriorWeight= */ 1.1,
-            /* defectSpreadShare= */ 0.27,
-            /* opaqueSpreadShare= */ 0.63,
-            /* flakyTargetShare= */ 0.05,
+            /* maxLateFalseRejectionProbability= */ 0.1,
+            /* maxVerdictDelay= */ 2,
+            /* maxIntermittentOdds= */ 0.3,
             /* intermittentPrior= */ 0.0003,
             /* intermittentGain= */ 1.5,
-            /* hazardWeight= */ 1.1,
-            /* hazardCurvature= */ 0.17,
-            /* descendantWasteRate= */ 0.28,
-            /* sweepPeriod= */ 0.08,
-            /* probeConflictWeight= */ 0.51,
-            /* maxFirstProbeRisk= */ 0.078,
-            /* maxIntermittentOdds= */ 0.3,
+            /* flakyTargetShare= */ 0.05,
             /* timingExponent= */ 1,
-            /* minCriticality= */ 0.0043,
-            /* poolSuspicionWeight= */ 0.37,
-            /* poolSaturation= */ 2.2,
-            /* maxLateFalseRejectionProbability= */ 0.1,
-            /* maxVerdictDelay= */ 2);
+            /* defectSpreadShare= */ 0.27,
+            /* opaqueSpreadShare= */ 0.63);
 }

@@ -4,6 +4,7 @@ import io.mergeq.simulator.workload.Workload;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
@@ -21,9 +22,29 @@ import picocli.CommandLine;
 public final class ParameterSearch implements Runnable {
     private static final double DEFAULT_PERTURBATION = 0.45;
 
-    /** The perturbations of the parameters to which the policy is most sensitive. 0 keeps a parameter fixed. */
-    private static final Map<String, Double> PERTURBATIONS =
-            Map.of("tailStart", 0.07, "pathExponent", 0.12, "minSlotPrice", 0.0);
+    /** The perturbations of the parameters to which the policy is most sensitive.  */
+    private static final Map<String, Double> PERTURBATIONS = Map.of(
+            "tailStart",
+            0.07,
+            "pathExponent",
+            0.12,
+            "probeWeight",
+            0.25,
+            "informationLookahead",
+            0.25,
+            "backlogStart",
+            0.25);
+
+    /** These parameters trade latency against something that the loss does not measure well. */
+    private static final Set<String> FIXED_NAMES = Set.of(
+            "minSlotPrice",
+            "maxFalseRejectionProbability",
+            "maxLateFalseRejectionProbability",
+            "maxIntermittentOdds",
+            "intermittentPrior",
+            "intermittentGain",
+            "timingExponent",
+            "maxVerdictDelay");
 
     /** Keeps one divergent run from undoing many steps. */
     private static final double MAX_LOSS_DIFFERENCE = 0.1;
@@ -72,6 +93,7 @@ public final class ParameterSearch implements Runnable {
                 options.generateWorkload(options.profiles.get(random.nextInt(options.profiles.size())), stepIndex);
         Map<String, Double> center = copyValues();
         Map<String, Double> direction = new LinkedHashMap<>(center);
+        direction.keySet().removeAll(FIXED_NAMES);
         direction.replaceAll((name, unused) ->
                 (random.nextBoolean() ? 1 : -1) * PERTURBATIONS.getOrDefault(name, DEFAULT_PERTURBATION));
         double difference =

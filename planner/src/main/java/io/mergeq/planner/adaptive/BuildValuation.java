@@ -23,7 +23,7 @@ final class BuildValuation {
     private final double informationRate;
     private final double defectUncertainty;
     private final double conflictUncertainty;
-    private final double falseAlarmProbability;
+
     private final double soundProbability;
     private final double flakeProbability;
     private final double confirmationNeed;
@@ -64,15 +64,13 @@ final class BuildValuation {
                 : 0;
         this.soundProbability = belief.getSoundProbability();
         this.flakeProbability = belief.getFlakeProbability();
-        this.falseAlarmProbability = isUncertain
-                ? parameters.falseAlarmWeight() * Bounds.min(defect + suspicion, flakeProbability * soundProbability)
-                : 0;
+
         this.confirmationNeed = parameters.confirmationWeight()
                 * (defect + belief.getUntestedConflictProbability())
                 / (1.01 - head.blame);
         if (isUncertain) {
             for (Head dependency : dependencies) {
-                baseClarity *= dependency.getLandProbability() < 0.5 ? 1 : 1 - head.estimateExposure(dependency);
+                baseClarity *= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
             }
         }
     }
@@ -83,7 +81,7 @@ final class BuildValuation {
         double clarity = baseClarity;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                clarity /= dependency.getLandProbability() < 0.5 ? 1 : 1 - head.estimateExposure(dependency);
+                clarity /= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
             }
             for (Head dependency : unlikely) {
                 clarity *=
@@ -97,6 +95,7 @@ final class BuildValuation {
     /** Returns the value of one more build of {@code path}. */
     double getPathValue(CandidatePath path) {
         double decidingProbability = Math.pow(path.probability, parameters.pathExponent()) * getNeedProbability(path);
+
         double throughputRate = maxThroughputRate * Math.pow(decidingProbability, parameters.throughputExponent());
         return (decidingProbability * (decisionRate + throughputRate)
                         + getRevealedProbability(path.clarity, 1) * informationRate)
@@ -108,11 +107,6 @@ final class BuildValuation {
                 getRevealedProbability(probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage());
         return parameters.probeWeight() * revealed * informationRate
                 + parameters.poolWeight() * probe.pooledValue() * probe.clarity() * head.getLandProbability();
-    }
-
-    /** Returns whether further builds can only lower every value. Until then, they raise the risk of a false alarm. */
-    boolean hasDiminishingValues() {
-        return expectedResultCount >= 1;
     }
 
     /** Records a build that exercises {@code conflictCoverage} of the head's conflicts. */
@@ -134,22 +128,22 @@ final class BuildValuation {
                     ? 1
                     : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
+        // A hedge is needed if every running build flakes, or to confirm the first failure of an unsound head.
         double flakeNeed = parameters.flakeWeight();
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {
             flakeNeed *= flakeProbability * path.missingPassCount;
         }
         return Bounds.min(
-                MAX_HEDGE_NEED, flakeNeed + (path.runningCount == 1 ? confirmationNeed * getSecondResultNeed() : 0));
+                MAX_HEDGE_NEED,
+                flakeNeed
+                        + (path.runningCount == 1
+                                ? confirmationNeed * Bounds.clamp(2 - expectedResultCount, 0, 1)
+                                : 0));
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
     private double getRevealedProbability(double clarity, double conflictCoverage) {
         return defectUncertainty * Bounds.max(0, clarity - defectDetection)
-                + conflictUncertainty * Bounds.max(0, clarity * conflictCoverage - conflictDetection)
-                + falseAlarmProbability * Bounds.min(1, expectedResultCount) * getSecondResultNeed() * clarity;
-    }
-
-    private double getSecondResultNeed() {
-        return Bounds.clamp(2 - expectedResultCount, 0, 1);
+                + conflictUncertainty * Bounds.max(0, clarity * conflictCoverage - conflictDetection);
     }
 }

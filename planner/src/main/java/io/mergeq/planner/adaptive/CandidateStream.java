@@ -2,15 +2,12 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.planner.PlannerParameters;
-import io.mergeq.planner.prior.DurationPrior;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class CandidateStream {
     static final double MIN_PATH_SCORE = Math.log(0.001);
 
-    /** Bounds the work of one evaluation. */
+    // These bound the work of one evaluation.
     private static final int MAX_RANK = 64;
+    private static final int MAX_FAILED_RANK = 12;
 
-    /** The share of a head's risk that one build exercises; the rest is conflicts with changes that it omits. */
+    /** A build that outlives the usual time of failures rules out at most this share of its head's risk. */
     private static final double SURVIVAL_EVIDENCE_SHARE = 0.95;
 
     /** A path that the model cannot explain, such as one that does not merge, waits after this many failures. */
@@ -37,16 +35,8 @@ final class CandidateStream {
     /** A less clear build is not expected to settle the outcome of its head. */
     private static final double MIN_INFORMATIVE_CLARITY = 0.4;
 
-    /** What all streams of one planner read. */
-    record Context(
-            QueueView queue,
-            HeadGraph graph,
-            DelayCostModel costs,
-            DurationPrior durations,
-            PlannerParameters parameters) {}
-
     private final Head head;
-    private final Context context;
+    private final PlanningContext context;
     private final long nowMs;
     private final PathDistribution distribution;
     private final BuildValuation valuation;
@@ -65,7 +55,7 @@ final class CandidateStream {
     private @Nullable Build worstBuild;
     private double worstValue = Double.POSITIVE_INFINITY;
 
-    CandidateStream(Head head, Head[] dependencies, Context context, long nowMs) {
+    CandidateStream(Head head, Head[] dependencies, PlanningContext context, long nowMs) {
         this.head = head;
         this.context = context;
         this.nowMs = nowMs;
@@ -73,7 +63,7 @@ final class CandidateStream {
         this.distribution = new PathDistribution(head, dependencies);
         this.valuation = new BuildValuation(head, dependencies, context.costs(), context.parameters(), nowMs);
         for (Head dependency : dependencies) {
-            if (dependency.getLandProbability() < 0.5) {
+            if (!dependency.isLikelyToLand()) {
                 unlikelyDependencies.add(dependency);
             }
         }
@@ -174,7 +164,7 @@ final class CandidateStream {
             addPathBuild(path, build.getKind(), nowMs + remainingMs);
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
-        value *= 1 + context.parameters().elapsedWeight() * elapsedMs / remainingMs;
+        value *= 1 + elapsedMs / remainingMs;
         if (value < worstValue) {
             worstValue = value;
             worstBuild = build;
@@ -226,6 +216,12 @@ final class CandidateStream {
                 : value;
     }
 
+    private boolean isCovered(CandidatePath path) {
+        return path.failed
+                ? nextRank < MAX_FAILED_RANK
+                : nextRank < MAX_RANK && (path.isDecided() || path.runningCount > 0);
+    }
+
     private CandidatePath getPath(List<Head> excluded) {
         long key = Head.computePathKey(excluded);
         // A head has few paths, and selectBest visits them all anyway.
@@ -242,15 +238,9 @@ final class CandidateStream {
     }
 
     private void selectBest() {
-        while (nextRank == 0
-                || (nextRank < MAX_RANK
-                        && nextPath != null
-                        && (nextPath.isDecided() || nextPath.failed || nextPath.runningCount > 0))) {
+        while (nextRank == 0 || (nextPath != null && isCovered(nextPath))) {
             List<Head> excluded = distribution.findPath(nextRank++, MIN_PATH_SCORE);
             nextPath = excluded == null ? null : getPath(excluded);
-            if (nextPath != null && nextPath.failed && nextRank > 12) {
-                nextPath = null;
-            }
         }
         bestPath = null;
         bestValue = probe == null ? 0 : getProbeValue(probe);
@@ -260,9 +250,7 @@ final class CandidateStream {
                 continue;
             }
             double value = path.runningCount <= maxHedgeCount ? getPathValue(path) : 0;
-            if (valuation.hasDiminishingValues()) {
-                path.valueBound = value;
-            }
+            path.valueBound = value;
             if (value > bestValue) {
                 bestValue = value;
                 bestPath = path;

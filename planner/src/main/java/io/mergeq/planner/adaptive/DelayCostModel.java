@@ -1,10 +1,10 @@
 package io.mergeq.planner.adaptive;
 
 import static io.mergeq.planner.adaptive.DelayCurve.DESCENDANT_RATE;
+import static io.mergeq.planner.adaptive.DelayCurve.OWN_HAZARD;
 import static io.mergeq.planner.adaptive.DelayCurve.OWN_RATE;
 import static io.mergeq.planner.adaptive.DelayCurve.POINT_COUNT;
-import static io.mergeq.planner.adaptive.DelayCurve.READY;
-import static io.mergeq.planner.adaptive.DelayCurve.UNBLOCKED;
+import static io.mergeq.planner.adaptive.DelayCurve.TOTAL_HAZARD;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.planner.PlannerParameters;
@@ -27,6 +27,15 @@ final class DelayCostModel {
     private static final double GRID_STEP = 0.27;
 
     private static final double URGENT_RATE = 1000;
+    private static final double TYPICAL_DEPENDENT_COUNT = 10;
+
+    /** The tail starts no later than at this quantile of the recent latencies. */
+    private static final double TAIL_QUANTILE = 0.86;
+
+    /** Keeps the hazard of a head that cannot be ready in time finite. */
+    private static final double MIN_READY_PROBABILITY = 0.02;
+
+    private static final double MIN_WEIGHT = 0.004;
 
     private final QueueView queue;
     private final DurationPrior durations;
@@ -35,6 +44,7 @@ final class DelayCostModel {
     private final double bodyOddsFactorPerStep;
     private double timeScaleMs = 1;
     private double tailLatencyMs = 1;
+    private double medianLatencyMs;
     private long gridOriginMs;
     private double maxTailRate;
 
@@ -56,8 +66,13 @@ final class DelayCostModel {
         double[] values = head.delayCurve.values;
         double position = getGridPosition(timeMs);
         return interpolateRate(values, OWN_RATE, position)
-                + compressRate(interpolateRate(values, DESCENDANT_RATE, position))
+                + parameters.descendantWeight() * interpolateRate(values, DESCENDANT_RATE, position)
                 + parameters.unconditionalTailShare() * getTailRate(head, getBodyOdds(head, timeMs));
+    }
+
+    /** Returns whether {@code head} is so young that keeping it pending makes no dependent late. */
+    boolean hasSlack(Head head, long nowMs) {
+        return nowMs - head.acceptedAtMs < Math.min(medianLatencyMs, parameters.maxVerdictDelay() * timeScaleMs);
     }
 
     /** Returns whether a build of {@code head} that starts at {@code nowMs} would end in the tail of the latencies. */
@@ -65,25 +80,18 @@ final class DelayCostModel {
         return maxTailRate > 0 && nowMs + head.durationMs - head.acceptedAtMs > tailLatencyMs + 0.5 * timeScaleMs;
     }
 
-    private double compressRate(double rate) {
-        return parameters.descendantWeight() * rate / (1 + rate / parameters.maxDescendantRate());
-    }
-
     /** Returns the cost rate of the deciding builds of the dependents of {@code head} finishing after {@code timeMs}. */
     double getInformationRate(Head head, double timeMs) {
         DelayCurve curve = head.delayCurve;
-        double dependentCount = head.dependentCount + parameters.arrivalWeight() * curve.expectedArrivalCount;
-        dependentCount /= 1 + dependentCount / parameters.maxDependentCount();
-        return parameters.informedDescendantShare()
-                        * compressRate(interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs)))
-                + curve.backlogDiscount
-                        * parameters.descendantWasteRate()
-                        * curve.descendantCount
-                        / (1 + curve.descendantCount / parameters.maxDependentCount())
-                + curve.backlogDiscount
-                        * parameters.wasteRate()
-                        * 10
-                        * Math.pow(dependentCount / 10, parameters.dependentExponent());
+        double dependentCount =
+                limitCount(head.dependentCount + parameters.arrivalWeight() * curve.expectedArrivalCount);
+        double wasteRate = parameters.dependentWasteRate()
+                        * dependentCount
+                        * Math.pow(dependentCount / TYPICAL_DEPENDENT_COUNT, parameters.dependentExponent())
+                + parameters.descendantWasteRate() * limitCount(curve.descendantCount);
+        return parameters.informedDescendantWeight()
+                        * interpolateRate(curve.values, DESCENDANT_RATE, getGridPosition(timeMs))
+                + curve.backlogDiscount * wasteRate;
     }
 
     /** Moves the grid to {@code nowMs}, recomputes the curves of {@code heads}, in queue order, and returns the work. */
@@ -93,9 +101,13 @@ final class DelayCostModel {
         // No latency counts as tail until some are known.
         maxTailRate = 0;
         if (latencies.hasEnoughSamples()) {
-            double relativeLatency = latencies.getQuantileMs(0.86) / timeScaleMs;
-            tailLatencyMs =
-                    timeScaleMs * parameters.tailStart() * Math.pow(relativeLatency / 2.5, parameters.tailAdaptation());
+            double relativeLatency = latencies.getQuantileMs(TAIL_QUANTILE) / timeScaleMs;
+            tailLatencyMs = timeScaleMs
+                    * Math.min(
+                            relativeLatency,
+                            parameters.tailStart()
+                                    * Math.pow(relativeLatency / parameters.tailStart(), parameters.tailAdaptation()));
+            medianLatencyMs = latencies.getQuantileMs(0.5);
             maxTailRate = parameters.tailRate() * Math.pow(meanSlotPrice, -parameters.tailPriceExponent());
         }
         long workCount = 0;
@@ -124,33 +136,37 @@ final class DelayCostModel {
         head.nearDependencies.removeIf(dependency -> dependency.resolved);
         double[] values = head.delayCurve.values;
         head.delayCurve.descendantCount = 0;
-        Arrays.fill(values, UNBLOCKED, UNBLOCKED + POINT_COUNT, 0);
+        Arrays.fill(values, TOTAL_HAZARD, TOTAL_HAZARD + POINT_COUNT, 0);
         Arrays.fill(values, DESCENDANT_RATE, DESCENDANT_RATE + POINT_COUNT, 0);
         for (Head dependency : head.nearDependencies) {
             double[] other = dependency.delayCurve.values;
             for (int point = 0; point < POINT_COUNT; point++) {
-                values[UNBLOCKED + point] =
-                        Bounds.max(values[UNBLOCKED + point] + other[READY + point], other[UNBLOCKED + point]);
+                values[TOTAL_HAZARD + point] = Bounds.max(
+                        values[TOTAL_HAZARD + point] + other[OWN_HAZARD + point], other[TOTAL_HAZARD + point]);
             }
         }
         ReadinessForecast forecast = head.delayCurve.forecast;
         double bodyOdds = getBodyOdds(head, getGridTimeMs(0));
-        double minReady = parameters.minReadyProbability();
+
         double ready = 0;
         for (int point = 0; point < POINT_COUNT; point++) {
             if (ready < 1) {
-                ready = minReady
-                        + (1 - minReady)
+                ready = MIN_READY_PROBABILITY
+                        + (1 - MIN_READY_PROBABILITY)
                                 * forecast.getReadyProbability(
                                         getGridTimeMs(point), parameters.forecastSpread() * timeScaleMs);
             }
             double hazard = ready < 1 ? -Math.log(ready) : 0;
-            values[READY + point] = hazard;
-            values[UNBLOCKED + point] += hazard;
+            values[OWN_HAZARD + point] = hazard;
+            values[TOTAL_HAZARD + point] += hazard;
             values[OWN_RATE + point] =
-                    getWeight(values[UNBLOCKED + point]) * (parameters.baseRate() + getTailRate(head, bodyOdds));
+                    getWeight(values[TOTAL_HAZARD + point]) * (parameters.baseRate() + getTailRate(head, bodyOdds));
             bodyOdds *= bodyOddsFactorPerStep;
         }
+    }
+
+    private double limitCount(double count) {
+        return count / (1 + count / parameters.maxDependentCount());
     }
 
     /** Adds the own rate of {@code head} to that of its descendants or of the later dependents, whichever is larger. */
@@ -200,16 +216,15 @@ final class DelayCostModel {
     }
 
     private double getConditionalRate(double[] values, int series, int point) {
-        double total = values[UNBLOCKED + point];
-        return values[series + point] * getWeight(total - values[READY + point]) / getWeight(total);
+        double total = values[TOTAL_HAZARD + point];
+        return values[series + point] * getWeight(total - values[OWN_HAZARD + point]) / getWeight(total);
     }
 
+    /**
+     * Returns the weight of a change whose ancestors are all ready with probability {@code exp(-hazard)}. It falls more
+     * slowly than that probability, so that several late ancestors do not make each other's builds worthless.
+     */
     private double getWeight(double hazard) {
-        return parameters.minCriticality()
-                + 1
-                        / (1
-                                + hazard
-                                        * (parameters.hazardWeight()
-                                                + parameters.hazardCurvature() * hazard * (1 + hazard / 2)));
+        return MIN_WEIGHT + 1 / (1 + hazard + parameters.hazardCurvature() * hazard * hazard * (1 + hazard / 2));
     }
 }

@@ -6,13 +6,13 @@ final class DelayCurve {
 
     // The offsets of the four series in values.
 
-    /** The probability that the head's own deciding build has finished. */
-    static final int READY = 0;
+    /** The negated log probability that the head's own deciding build has finished. */
+    static final int OWN_HAZARD = 0;
 
-    /** The probability that the head and all its ancestors in the dependency graph are ready. */
-    static final int UNBLOCKED = POINT_COUNT;
+    /** The same for the head and all its ancestors in the dependency graph. */
+    static final int TOTAL_HAZARD = POINT_COUNT;
 
-    /** The cost rate of the head's own latency, times {@link #UNBLOCKED}. */
+    /** The cost rate of the head's own latency, times a weight that falls with {@link #TOTAL_HAZARD}. */
     static final int OWN_RATE = 2 * POINT_COUNT;
 
     /** The sum of {@link #OWN_RATE} over the head's descendants. */

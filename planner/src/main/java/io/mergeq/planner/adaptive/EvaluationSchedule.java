@@ -61,7 +61,8 @@ final class EvaluationSchedule {
         double progress = Math.min(1, (nowMs - sweepStartMs) / periodMs);
         while (sweepIndex < progress * sweptHeads.size()) {
             Head head = sweptHeads.get(sweepIndex++);
-            if (nowMs - head.evaluatedAtMs > periodMs / 2) {
+            if (nowMs - head.evaluatedAtMs
+                    > periodMs * (0.5 + head.dependencyCount / (100.0 + 10 * head.targetCount))) {
                 markDue(head);
             }
         }

@@ -175,7 +175,7 @@ final class Head {
     }
 
     void updateUncoveredRisk(PlannerParameters parameters) {
-        double risk = conflictRisk + parameters.poolSuspicionWeight() * Bounds.min(blame, 1 - blame);
+        double risk = conflictRisk + parameters.suspicionWeight() * Bounds.min(blame, 1 - blame) / 2;
         uncoveredConflictRisk = risk * (1 - conflictDetection) * Math.exp(-poolCoverage / parameters.poolSaturation());
     }
 
@@ -205,6 +205,10 @@ final class Head {
     /** Returns the land probability that dependents' streams use. */
     double getLandProbability() {
         return landProbability;
+    }
+
+    boolean isLikelyToLand() {
+        return landProbability >= 0.5;
     }
 
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */

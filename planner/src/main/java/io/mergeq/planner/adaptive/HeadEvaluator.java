@@ -1,6 +1,5 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
@@ -14,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the candidates of the heads up to date, in small steps, and turns them into the commands of a round. */
 final class HeadEvaluator {
 
+    /** In mean build durations. */
+    private static final double SWEEP_PERIOD = 0.08;
+
     /** Keeps the sweeps of a long queue of very short builds from occupying the thread. */
     private static final double MIN_SWEEP_MS_PER_HEAD = 0.25;
 
@@ -25,7 +27,7 @@ final class HeadEvaluator {
     /** The work of evaluating a head that has no dependencies, in the unit of reading one dependency. */
     private static final int WORK_PER_EVALUATION = 100;
 
-    private final CandidateStream.Context context;
+    private final PlanningContext context;
     private final HeadGraph graph;
     private final DelayCostModel costs;
     private final OutcomeModel model;
@@ -43,8 +45,7 @@ final class HeadEvaluator {
     private long nowMs;
     private long workCount;
 
-    HeadEvaluator(
-            CandidateStream.Context context, OutcomeModel model, FailurePriors priors, IntSupplier cancellingCount) {
+    HeadEvaluator(PlanningContext context, OutcomeModel model, FailurePriors priors, IntSupplier cancellingCount) {
         this.context = context;
         this.graph = context.graph();
         this.costs = context.costs();
@@ -52,7 +53,7 @@ final class HeadEvaluator {
         this.priors = priors;
         this.cancellingCount = cancellingCount;
         this.allocator = new ValueAllocator(context.parameters());
-        this.verdicts = new VerdictAdvisor(context.queue(), context.parameters());
+        this.verdicts = new VerdictAdvisor(context);
         this.nowMs = context.queue().getTimeMs();
     }
 
@@ -172,7 +173,7 @@ final class HeadEvaluator {
 
     List<Command> proposeCommands(boolean mayPreempt) {
         // Verdicts go in a round of their own, because they change which paths exist.
-        List<Command> commands = verdicts.proposeCommands(this::awaitsEvidence);
+        List<Command> commands = verdicts.proposeCommands(nowMs);
         if (commands.isEmpty()) {
             SlotLedger ledger = context.queue().getLedger();
             commands = allocator.fundBuilds(ledger, this::evaluateHead, proposedHeads::add);
@@ -184,27 +185,9 @@ final class HeadEvaluator {
         return commands;
     }
 
-    private boolean awaitsEvidence(Head head) {
-        if (nowMs - head.acceptedAtMs > context.parameters().maxVerdictDelay() * costs.getTimeScaleMs()) {
-            return false;
-        }
-        for (Head dependent : graph.listDependents(head)) {
-            for (Build build : dependent.change.getRunningBuilds()) {
-                if (dependent.defectRisk + dependent.conflictRisk > 0.003
-                        && build.includesDependency(head.change)
-                        && dependent.estimateExposure(head) < 0.7) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
     private double getSweepPeriodMs() {
         double minPeriodMs = MIN_SWEEP_MS_PER_HEAD * graph.getHeads().size();
-        return Math.max(
-                Math.max(MIN_IDLE_INTERVAL_MS, minPeriodMs),
-                context.parameters().sweepPeriod() * costs.getTimeScaleMs());
+        return Math.max(Math.max(MIN_IDLE_INTERVAL_MS, minPeriodMs), SWEEP_PERIOD * costs.getTimeScaleMs());
     }
 
     private void refreshGroups() {
@@ -246,10 +229,7 @@ final class HeadEvaluator {
     /** Passes the current land probability of {@code head} to its dependents, and returns how far it has moved. */
     private double publishProbability(Head head) {
         double previous = head.getLandProbability();
-        head.rejectable = 1 - head.belief.getBlameProbability()
-                <= (costs.isLate(head, nowMs)
-                        ? context.parameters().maxLateFalseRejectionProbability()
-                        : context.parameters().maxFalseRejectionProbability());
+        head.rejectable = verdicts.isRejectable(head, nowMs);
         workCount++;
         boolean hasMoved = head.publishProbability();
         head.updateUncoveredRisk(context.parameters());

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the changes that the planner models, so that its time and memory follow the budget, not the queue's length.
  *
- * <p>Changes enter in queue order. One waits while the window is full, while one of its targets has as many modelled
- * changes as could run at once, or while one of its dependencies waits. So a backlog on one target delays no change on
+ * <p>Changes enter in queue order. One waits while the window is full, while one of its targets has more modelled
+ * changes than speculation can reach, or while one of its dependencies waits. So a backlog on one target delays no change on
  * another.
  */
 final class PlanningWindow {
@@ -26,6 +26,7 @@ final class PlanningWindow {
     /** While a larger share of the budget is free, the window is never full. */
     private static final double MAX_IDLE_SHARE = 0.1;
 
+    private static final double DEPTH_PER_SLOT = 0.6;
     private static final int MIN_DEPTH_LIMIT = 64;
     private static final int MAX_DEPTH_LIMIT = 2_000;
 
@@ -96,7 +97,8 @@ final class PlanningWindow {
     PendingChange examineChange() {
         PendingChange change = Objects.requireNonNull(queue.findPendingChange(unexamined.removeFirst()));
         ChangeSpec spec = change.getSpec();
-        double depthLimit = Bounds.clamp(queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
+        double depthLimit =
+                Bounds.clamp(DEPTH_PER_SLOT * queue.getLedger().getBudget(), MIN_DEPTH_LIMIT, MAX_DEPTH_LIMIT);
         if (hasWaitingDependency(spec)
                 || (graph.getHeads().size() >= depthLimit && model.getMaxDepth(spec) >= depthLimit)) {
             waiting.add(spec.id());

@@ -73,7 +73,7 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
     }
 
     private static boolean isEligible(Head dependency, double singleRisk, PlannerParameters parameters) {
-        return singleRisk < parameters.maxPooledChangeRisk() && dependency.getLandProbability() > 0.5;
+        return singleRisk < parameters.maxPooledChangeRisk() && dependency.isLikelyToLand();
     }
 
     /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */

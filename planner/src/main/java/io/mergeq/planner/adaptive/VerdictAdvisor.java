@@ -1,18 +1,17 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.Command;
-import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.VerdictRules;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ConflictEstimate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +24,26 @@ final class VerdictAdvisor {
     /** A change that is less likely to have an intermittent defect needs one pass. */
     private static final double MIN_INTERMITTENT_PROBABILITY = 0.01;
 
-    private final QueueView queue;
-    private final PlannerParameters parameters;
+    /** A build of a head with less untested risk reveals too little to wait for. */
+    private static final double MIN_INFORMATIVE_RISK = 0.003;
+
+    /** A build that an unsound dependency fails with a greater probability says nothing about its own head. */
+    private static final double MAX_INFORMATIVE_EXPOSURE = 0.7;
+
+    private final PlanningContext context;
     private final Set<Head> headsToCheck = new LinkedHashSet<>();
 
-    VerdictAdvisor(QueueView queue, PlannerParameters parameters) {
-        this.queue = queue;
-        this.parameters = parameters;
+    VerdictAdvisor(PlanningContext context) {
+        this.context = context;
+    }
+
+    /** Returns whether the evidence suffices to fail {@code head}, once a failed build's assumptions hold. */
+    boolean isRejectable(Head head, long nowMs) {
+        PlannerParameters parameters = context.parameters();
+        return 1 - head.belief.getBlameProbability()
+                <= (context.costs().isLate(head, nowMs)
+                        ? parameters.maxLateFalseRejectionProbability()
+                        : parameters.maxFalseRejectionProbability());
     }
 
     void scheduleCheck(Head head) {
@@ -44,11 +56,11 @@ final class VerdictAdvisor {
         headsToCheck.remove(head);
     }
 
-    List<Command> proposeCommands(Predicate<Head> awaitsEvidence) {
+    List<Command> proposeCommands(long nowMs) {
         List<Command> commands = new ArrayList<>();
         // A head stays scheduled until it needs no command, because a command may be dropped.
         for (Iterator<Head> heads = headsToCheck.iterator(); heads.hasNext(); ) {
-            Command command = findCommand(heads.next(), awaitsEvidence);
+            Command command = findCommand(heads.next(), nowMs);
             if (command == null) {
                 heads.remove();
             } else {
@@ -58,19 +70,28 @@ final class VerdictAdvisor {
         return commands;
     }
 
-    private @Nullable Command findCommand(Head head, Predicate<Head> awaitsEvidence) {
-        if (head.change.isFailureDeferred() || queue.getMainline().isLanding(head.id)) {
+    private @Nullable Command findCommand(Head head, long nowMs) {
+        if (head.change.isFailureDeferred() || context.queue().getMainline().isLanding(head.id)) {
             return null;
         }
         if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
-            if (awaitsEvidence.test(head)) {
+            if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
                 return null;
             }
             ConflictEstimate conflict = head.belief.estimateConflict();
             return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
         }
-        int passCount = queue.getRulesVersion() < RulesVersion.V2 ? 1 : computeRequiredPassCount(head);
+        int passCount = context.queue().getRulesVersion() < RulesVersion.V2 ? 1 : computeRequiredPassCount(head);
         return passCount == head.change.getRequiredPassCount() ? null : new Command.RequirePasses(head.id, passCount);
+    }
+
+    /** Returns whether the failure of {@code head} would refute a running build that still tests a dependent. */
+    private boolean isInInformativeBuild(Head head) {
+        return Arrays.stream(context.graph().listDependents(head))
+                .filter(dependent -> dependent.defectRisk + dependent.conflictRisk > MIN_INFORMATIVE_RISK
+                        && dependent.estimateExposure(head) < MAX_INFORMATIVE_EXPOSURE)
+                .flatMap(dependent -> dependent.change.getRunningBuilds().stream())
+                .anyMatch(build -> build.includesDependency(head.change));
     }
 
     /** Returns the number of passes after which the odds of an intermittent defect would be acceptable. */
@@ -87,11 +108,11 @@ final class VerdictAdvisor {
             return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
         }
         double odds = probability / (1 - head.blame);
-        if (odds <= parameters.maxIntermittentOdds()) {
+        if (odds <= context.parameters().maxIntermittentOdds()) {
             return 1;
         }
         int passCount = countResults(head, BuildResult.PASSED);
-        for (; odds > parameters.maxIntermittentOdds() && passCount < MAX_CONFIRMING_PASSES; passCount++) {
+        for (; odds > context.parameters().maxIntermittentOdds() && passCount < MAX_CONFIRMING_PASSES; passCount++) {
             odds /= 2;
         }
         return Math.min(MAX_CONFIRMING_PASSES, passCount);

@@ -1,0 +1,13 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.prior.DurationPrior;
+
+/** The parts of one planner that the evaluation of a head reads. */
+record PlanningContext(
+        QueueView queue,
+        HeadGraph graph,
+        DelayCostModel costs,
+        DurationPrior durations,
+        PlannerParameters parameters) {}
