@@ -43,7 +43,7 @@ class SandboxIT {
             echo finished
             """;
 
-    /** Each tool prints "generating" or "Downloaded from" unless its cache has the result. */
+    /** A project in which each tool creates one file in its cache, without using the network. */
     private static final Map<String, String> PROJECT_FILES = Map.of(
             "Makefile", "$(HOME)/cached:\n\t@echo make is generating; git log >$@\n",
             "WORKSPACE", "",
@@ -52,7 +52,7 @@ class SandboxIT {
             "rule.bzl", """
             def generate_file(context):
                 output = context.actions.declare_file("output")
-                context.actions.run_shell(outputs = [output], command = "echo bazel is generating | tee " + output.path)
+                context.actions.write(output, "text")
                 return DefaultInfo(files = depset([output]))
             generate = rule(generate_file)
             """,
@@ -128,7 +128,8 @@ class SandboxIT {
         try {
             // By default, conda-forge's Bazel writes to its own installation.
             startCluster("--build-command=bazel() { command bazel --output_user_root=\"$HOME/bazel\" \"$@\"; };"
-                    + " make && mvn --batch-mode validate && . ./build.sh");
+                    + " make && mvn --batch-mode validate && . ./build.sh;"
+                    + " [ bazel-bin/output -ot \"$MERGEQ_TARGETS_FILE\" ] || echo bazel is generating");
 
             runMergeq("submit", configFlag, "--ref=cold", "--wait");
             runMergeq("submit", configFlag, "--ref=warm", "--id=warm", "--wait");
