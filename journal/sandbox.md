@@ -44,5 +44,5 @@ build to the next.
 Workers could have fetched through the coordinators, and then needed no repository credential. That would put the clones of 1,000
 machines, with their submodules and LFS files, on the Raft nodes. They use a read-only URL instead, checked with a dry run of a push.
 
-The first rolling upgrade replaced the coordinators first. The old workers then lost 27 builds, because they cannot read the newer
-payload of a change. The documented order replaces the workers' program first, and their tokens last.
+The first rolling upgrade replaced the coordinators first. The old workers then lost 27 builds, because they could not read the newer
+payload of a change. Build requests now carry both forms. The documented order replaces the workers' program first, and their tokens last.
