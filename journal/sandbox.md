@@ -46,3 +46,14 @@ machines, with their submodules and LFS files, on the Raft nodes. They use a rea
 
 The first rolling upgrade replaced the coordinators first. The old workers then lost 27 builds, because they could not read the newer
 payload of a change. Build requests now carry both forms. The documented order replaces the workers' program first, and their tokens last.
+
+## Cost
+
+`benchmarks/run sandbox --builds 7` alternates builds of the command `true`, and measures how long each holds its slot. These rounds
+ran at a load average of 44 to 90 on 32 cores, so the differences are within their noise.
+
+| Round | Without a sandbox: median, maximum | With bubblewrap: median, maximum |
+| --- | --- | --- |
+| 1 | 522 ms, 813 ms | 532 ms, 1,038 ms |
+| 2 | 513 ms, 652 ms | 491 ms, 582 ms |
+| 3 | 448 ms, 527 ms | 450 ms, 504 ms |
