@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 record ChangeCursor(boolean inHistory, @Nullable Long position) {
     static final ChangeCursor HISTORY_START = new ChangeCursor(true, null);
 
-    private static final Pattern FORMAT = Pattern.compile("([ph])(-?[0-9]{1,18})?");
+    private static final Pattern FORMAT = Pattern.compile("([ph])([0-9]{1,18})?");
 
     static ChangeCursor parse(@Nullable String text) {
         Matcher matcher = FORMAT.matcher(Objects.requireNonNullElse(text, "p"));

@@ -33,13 +33,7 @@ class FormatCompatibilityTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 13, 16})
     void loadsVersion1Snapshot(int entryCount) throws Exception {
-        // Hard links need the snapshot on the store's file system.
-        Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
-        try (var archive = FileSystems.newFileSystem(GOLDEN_DIRECTORY.resolve("snapshot-" + entryCount + ".zip"))) {
-            for (Path file : StorageFiles.listFiles(archive.getPath("/"))) {
-                Files.copy(file, snapshotDirectory.resolve(file.getFileName().toString()));
-            }
-        }
+Path snapshotDirectory = extractSnapshot(entryCount, directory);
         try (QueueStore expected = QueueStore.createInMemory();
                 QueueStore actual = QueueStore.openOnDisk(directory.resolve("store"))) {
             SampleLog.applyEntries(expected, ENTRIES);
@@ -52,4 +46,14 @@ class FormatCompatibilityTest {
             assertThat(actual.getView().getLedger().getDrainedWorkers()).containsExactly("worker-1");
         }
     }
+
+static Path extractSnapshot(int entryCount, Path directory) throws IOException {
+        // Hard links need the snapshot on the store's file system.
+        Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
+        try (var archive = FileSystems.newFileSystem(GOLDEN_DIRECTORY.resolve("snapshot-" + entryCount + ".zip"))) {
+            for (Path file : StorageFiles.listFiles(archive.getPath("/"))) {
+                Files.copy(file, snapshotDirectory.resolve(file.getFileName().toString()));
+            }
+        }
+return snapshotDirectory; }
 }
