@@ -33,7 +33,7 @@ class FormatCompatibilityTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 13, 16})
     void loadsVersion1Snapshot(int entryCount) throws Exception {
-Path snapshotDirectory = extractSnapshot(entryCount, directory);
+        Path snapshotDirectory = extractSnapshot(entryCount, directory);
         try (QueueStore expected = QueueStore.createInMemory();
                 QueueStore actual = QueueStore.openOnDisk(directory.resolve("store"))) {
             SampleLog.applyEntries(expected, ENTRIES);
@@ -47,7 +47,7 @@ Path snapshotDirectory = extractSnapshot(entryCount, directory);
         }
     }
 
-static Path extractSnapshot(int entryCount, Path directory) throws IOException {
+    static Path extractSnapshot(int entryCount, Path directory) throws IOException {
         // Hard links need the snapshot on the store's file system.
         Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
         try (var archive = FileSystems.newFileSystem(GOLDEN_DIRECTORY.resolve("snapshot-" + entryCount + ".zip"))) {
@@ -55,5 +55,6 @@ static Path extractSnapshot(int entryCount, Path directory) throws IOException {
                 Files.copy(file, snapshotDirectory.resolve(file.getFileName().toString()));
             }
         }
-return snapshotDirectory; }
+        return snapshotDirectory;
+    }
 }

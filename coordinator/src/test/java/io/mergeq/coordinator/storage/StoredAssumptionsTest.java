@@ -1,29 +1,31 @@
 package io.mergeq.coordinator.storage;
 
-import java.util.ArrayList;
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.mergeq.core.Command;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.mergeq.core.queue.Payload;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.EventCodec;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoredAssumptionsTest {
     private static final int CHANGE_COUNT = 5_000;
 
-    @TempDir Path directory;
+    @TempDir
+    Path directory;
 
     @Test
     void buildOnThousandsOfDependenciesIsSmallAndListsThemAfterUpgradeAndRestart() throws Exception {
@@ -42,8 +44,13 @@ class StoredAssumptionsTest {
 
         try (QueueStore store = QueueStore.openOnDisk(directory.resolve("second"))) {
             store.loadSnapshot(directory.resolve("saved"));
-            BuildSpec build = store.getView().findPendingChange(new ChangeId("head")).getRunningBuilds().get(0).getSpec();
-            assertThat(EventCodec.encodeEvent(0, new QueueEvent.BuildFunded(build, List.of()))).hasSizeLessThan(200);
+            BuildSpec build = store.getView()
+                    .findPendingChange(new ChangeId("head"))
+                    .getRunningBuilds()
+                    .get(0)
+                    .getSpec();
+            assertThat(EventCodec.encodeEvent(0, new QueueEvent.BuildFunded(build, List.of())))
+                    .hasSizeLessThan(200);
 
             expectedIds.subList(0, 10).forEach(id -> applyCommand(store, new Command.CancelChange(id, "admin", true)));
             store.prepareSnapshot().writeTo(directory.resolve("after-cancellation"));
@@ -54,9 +61,13 @@ class StoredAssumptionsTest {
 
     private static ChangeId submitChange(QueueStore store, String id) {
         ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(ChangeSpec.ALL_TARGETS), 1, null);
-        applyCommand(store, new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", id)));
+        applyCommand(
+                store,
+                new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", id)));
         return spec.id();
     }
 
-    private static void applyCommand(QueueStore store, Command command) { store.applyEntry(new CommandBatch(0, List.of(command)), transition -> {}); }
+    private static void applyCommand(QueueStore store, Command command) {
+        store.applyEntry(new CommandBatch(0, List.of(command)), transition -> {});
+    }
 }
