@@ -22,9 +22,9 @@ from submission import TARGET_COUNT, create_branches, send_request
 
 SUBMISSION_GOAL_MS = 1000
 PUSH_GOAL_MS = 3000
-BUDGET = 12
+BUDGET = 24
 BRANCH_LEAD_TIME_S = 2
-DISK_SAMPLE_COUNT = 10
+SAMPLE_COUNT = 10
 
 
 class Load:
@@ -62,6 +62,7 @@ class Load:
     def compute_push_delays(self, change_count: int) -> list[float]:
         """Returns the milliseconds from the last pass that each change needed, its own or a dependency's, to its verdict."""
         changes = [self.read_resource(f"changes/b{index}") for index in range(change_count)]
+        print(f"{sum(len(change['builds']) for change in changes) / change_count:.2f} builds per change")
         ready_times_ms: dict[str, int] = {}
         for change in sorted(changes, key=lambda change: change["sequence"]):
             if change["state"] != "landed":
@@ -96,21 +97,21 @@ def run_load(load: Load, cluster: Path, rate: float, duration_s: float) -> bool:
     first_commit = run_command("git", "-C", load.remote, "rev-parse", "main").strip()
     change_count = round(rate * duration_s)
     with ThreadPoolExecutor(256) as pool:
-        # These untimed changes make every node clone the repository.
-        list(pool.map(lambda index: load.submit_branch(index, 0), range(-BUDGET, 0)))
+        # These untimed changes make every node clone the repository, and every slot check it out.
+        list(pool.map(lambda index: load.submit_branch(index, 0), range(-3 * BUDGET, 0)))
         load.wait_for_verdicts()
         started_at = time.monotonic() + BRANCH_LEAD_TIME_S
         latencies_ms = pool.map(lambda index: load.submit_branch(index, started_at + index / rate), range(change_count))
-        sizes_mib = []
-        for _ in range(DISK_SAMPLE_COUNT):
-            time.sleep(duration_s / DISK_SAMPLE_COUNT)
-            sizes_mib.append(measure_largest_mirror_mib(cluster))
+        for _ in range(SAMPLE_COUNT):
+            time.sleep(duration_s / SAMPLE_COUNT)
+            pending_count, size_mib = load.read_resource("queue")["pending_count"], measure_largest_mirror_mib(cluster)
+            print(f"{time.monotonic() - started_at:.0f} s: {pending_count} pending, largest mirror {size_mib} MiB", flush=True)
+    submission_meets_goal = report_latencies("submission", list(latencies_ms), SUBMISSION_GOAL_MS)
     load.wait_for_verdicts()
-    print(f"{change_count} changes were final after {time.monotonic() - started_at:.0f} s; largest mirror: {sizes_mib} MiB")
+    print(f"{change_count} changes were final after {time.monotonic() - started_at:.0f} s")
     paths = run_command("git", "-C", load.remote, "diff-tree", "-r", "--name-only", first_commit, "main").split()
     if set(paths) != load.expected_paths:
         raise AssertionError(f"the mainline differs in {set(paths) ^ load.expected_paths}")
-    submission_meets_goal = report_latencies("submission", list(latencies_ms), SUBMISSION_GOAL_MS)
     return report_latencies("pass to push", load.compute_push_delays(change_count), PUSH_GOAL_MS) and submission_meets_goal
 
 
