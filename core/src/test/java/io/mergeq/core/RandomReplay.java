@@ -185,9 +185,10 @@ final class RandomReplay {
         String renamed = CONTROL_EVENT
                 .matcher(text)
                 .replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
-        output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent|prioritized)=false", "")
+        output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
                 .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
-                .replace(", submitter=null", "")
+                .replaceAll(", (submitter|jobUrl|claim|moveBarrier)=null", "")
+                .replace(", minAnalysisSequences={}", "")
                 .replace(", checkTargets=[]]", "]"));
     }
 }
