@@ -22,6 +22,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Policy;
 import io.mergeq.protocol.storage.CommandBatch;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,19 @@ class PlannerReplicaTest {
         plannerLoop.advanceTime(1_000);
 
         assertThat(proposed).containsExactly(createFunding("a"));
+    }
+
+    @Test
+    void reportsRoundsAndLag() {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        replica.getMetrics().bindTo(registry);
+        applyCommands(1, new Command.InitializeQueue(1));
+        var unused = replica.startPlanning(
+                new QueueClock(plannerLoop, () -> Instant.EPOCH), round -> new CompletableFuture<>());
+        plannerLoop.advanceTime(1_000);
+
+        assertThat(registry.get("mergeq.planning.round").timer().count()).isEqualTo(1);
+        assertThat(registry.get("mergeq.planner.lag").timeGauge().value()).isZero();
     }
 
     private void applyCommands(int entryBytes, Command... commands) {

@@ -45,8 +45,67 @@ class AdaptivePlannerTest {
         queue.runRoundsUntilIdle();
 
         assertThat(queue.getChange("head").getRunningBuilds())
+                .filteredOn(build -> build.getKind() != PROBE)
                 .isNotEmpty()
                 .allMatch(build -> !build.getSpec().assumesNotLanded().isEmpty());
+    }
+
+    @Test
+    void probesIncludeDifferentSubsetsOfTheDependenciesThatPassAlone() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 800);
+        for (int index = 0; index < 300; index++) {
+            queue.submitChange("c" + index, "t");
+            queue.finishBuild(queue.fundBuild("c" + index, PROBE), PASSED);
+        }
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChargedBuilds(BuildState.RUNNING))
+                .filteredOn(build -> build.getKind() == PROBE)
+                .filteredOn(build -> !build.getOmittedDependencies().isEmpty())
+                .hasSizeGreaterThan(20)
+                .extracting(Build::getIncludedDependencies)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void backlogOnOneTargetDelaysNoChangeOnAnother() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 800);
+        IntStream.range(0, 3_000).forEach(index -> queue.submitChange("c" + index, "busy"));
+        queue.submitChange("independent", "other");
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("independent").getRunningBuilds()).isNotEmpty();
+    }
+
+    @Test
+    void onePassDoesNotLandAChangeThatKeepsFailingOtherBuilds() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        queue.submitChange("dependency", "u");
+        queue.submitChange("head", "t", "u");
+        for (int attempt = 0; attempt < 5; attempt++) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        Build dependencyBuild = queue.fundBuild("dependency", SPECULATIVE);
+        queue.runRoundsUntilIdle();
+        queue.finishBuild(dependencyBuild, PASSED);
+
+        assertThat(queue.getChange("dependency")).isNull();
+        assertThat(queue.getChange("head").getRequiredPassCount()).isGreaterThan(1);
+        assertThat(queue.getChange("head").getRunningBuilds()).isNotEmpty();
+    }
+
+    @Test
+    void moveKeepsTheBeliefsAboutOtherChanges() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        List.of("cleared", "witness", "urgent").forEach(id -> queue.submitChange(id, "t"));
+        queue.finishBuild(queue.fundBuild("witness", SPECULATIVE), PASSED);
+        queue.applyCommand(new Command.CancelChange(new ChangeId("witness"), "admin", true));
+
+        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+
+        assertThat(queue.getPlanner().getLandProbability(queue.getChange("cleared")))
+                .isGreaterThan(0.95);
     }
 
     @Test
