@@ -9,12 +9,15 @@ a node catches up first. Members were fixed, and the steps for a new address dea
 | Option | Result |
 | --- | --- |
 | Skip any one peer | Spin finds a vote before catching up after 1,204 states (`BUG_SKIP_ONE_VOTER`) |
-| With five, any three ready peers: the design's candidate | Unsafe. The fourth may be only cut off, and hold the forgotten vote or acknowledgement; it completes its majority after the poll. Making it safe needs crash vectors, and a leader that discards counted acknowledgements, which SOFAJRaft cannot do. Kept as the planted bug `voter-polls-only-a-majority` |
+| With five, any three ready peers: the design's candidate | Unsafe. The fourth may be only cut off, and hold the forgotten vote or acknowledgement; it completes its majority after the poll. Making it safe needs crash vectors, and a leader that discards counted acknowledgements, which SOFAJRaft cannot do. The restart simulation finds it in 3 of 1,200 seeds. Kept as the planted bug `voter-polls-only-a-majority` |
 | Demote the dead peer, and wait for every *voter*: chosen for all sizes | The old proof carries over. The voters come from the most recent log of the round, both halves if it is joint |
 
 Demotion stops when a majority of the voters would no longer outnumber a minority of the members: three keep two, five keep four.
 With five, a node that restarts just after another died may be the one that gets demoted, and would then wait for the dead voter
-forever. A learner therefore needs only a ready majority.
+forever. A learner therefore needs only the leader and a ready majority. My first rule omitted the leader. The restart simulation
+then found, in 1 of 300 seeds with four members, that the leader could count a forgotten acknowledgement of the learner's own
+promotion. It found that only after two changes: restarting a node right after its response is counted, and checking the right to
+vote at every step instead of at elections. With the leader required, 1,200 seeds of each size pass.
 
 **The cost, when the demoted peer was only cut off.** With three, if one of the two voters fails before the third is promoted
 again, the cluster waits for that voter or for `cluster recover`. Before, the other two elected a leader once the partition healed.
@@ -55,6 +58,12 @@ precedence, which keeps proxies and existing files working. A removed id gets an
 I first let that marker also exempt the id from polling. A node with an old log would then learn that its old peers are gone and
 conclude that it is the only survivor. The exemption is now only in the memory of the processes that answered the operator.
 After a recovery that lost a majority, build ids can repeat, so the first leader closes every session before it funds anything.
+
+## On separate machines
+[Performance](../docs/performance.md#restart-beside-a-dead-coordinator) has the restart times. The same two runs also recovered from a
+power cut without one machine (three and five coordinators) and from the loss of one of two voters, added a coordinator under TLS
+before its peers trusted it, and removed three of five. Each command took 1.1 to 1.5 s. `verify` first reported P6, because it did
+not know that a path may have four hedges.
 
 ## Cost in normal operation
 `ReplicationBenchmark` before and after, alternately on a quiet 32-core EPYC machine. The third run after had 9 s of CPU steal.

@@ -85,6 +85,7 @@ final class PeerPoller {
                         response.getTerm(),
                         new LogPosition(response.getLastLogTerm(), response.getLastLogIndex()),
                         response.getReady(),
+                        response.getLeading(),
                         response.hasMembers()
                                 ? MembershipCodec.decodeMessage(response.getMembers())
                                 : ownState.membership()));

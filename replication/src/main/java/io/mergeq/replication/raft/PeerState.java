@@ -10,4 +10,4 @@ import io.mergeq.replication.Membership;
  * @param ready whether the node has passed its gate, is a voter and has heard from a leader within an election timeout
  * @param membership the membership at {@code logPosition}
  */
-record PeerState(long term, LogPosition logPosition, boolean ready, Membership membership) {}
+record PeerState(long term, LogPosition logPosition, boolean ready, boolean leading, Membership membership) {}

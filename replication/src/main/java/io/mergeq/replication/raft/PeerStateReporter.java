@@ -18,6 +18,7 @@ record PeerStateReporter(
                 .setLastLogIndex(state.logPosition().index())
                 .setMembers(MembershipCodec.encodeMessage(state.membership()))
                 .setAddresses(addresses.getEntries())
+                .setLeading(state.leading())
                 .setReady(state.ready())
                 .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())

@@ -34,8 +34,8 @@ record PollingRound(String nodeId, PeerState ownState, Map<String, PeerState> pe
     /** Returns the sorted ids of the peers whose answers the round needs and lacks. */
     List<String> getMissingIds() {
         Membership membership = getMembership();
-        // A majority that has lost nothing confirms that the node is a learner, whose earlier votes no longer count.
-        if (!membership.getAllVoterIds().contains(nodeId) && membership.hasQuorum(getReadyIds())) {
+        // A learner's earlier votes no longer count, and the leader holds any promotion that it has acknowledged.
+        if (!membership.getAllVoterIds().contains(nodeId) && hasLeader() && membership.hasQuorum(getReadyIds())) {
             return List.of();
         }
         return listUnansweredIds(membership.getAllVoterIds());
@@ -51,6 +51,10 @@ record PollingRound(String nodeId, PeerState ownState, Map<String, PeerState> pe
 
     Set<String> getReadyIds() {
         return Maps.filterValues(peerStates, PeerState::ready).keySet();
+    }
+
+    private boolean hasLeader() {
+        return peerStates.values().stream().anyMatch(peer -> peer.leading() && peer.term() == getMaxPeerTerm());
     }
 
     long getMaxPeerTerm() {

@@ -97,7 +97,7 @@ final class RaftNode extends NodeImpl {
                 throw new ReplicationException(
                         Reason.UNAVAILABLE, "node " + memberId + " cannot read log entry " + position.index());
             }
-            return new PeerState(getTerm(), position, isReady(), getMembership());
+            return new PeerState(getTerm(), position, isReady(), isLeader(false), getMembership());
         });
     }
 

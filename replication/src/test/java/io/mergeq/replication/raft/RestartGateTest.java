@@ -91,7 +91,8 @@ class RestartGateTest {
     }
 
     private static PeerState createState(long term, LogPosition position, boolean ready) {
-        return new PeerState(term, position, ready, Membership.ofVoters(List.of("self", "a", "b")));
+        return new PeerState(
+                term, position, ready, /* leading= */ false, Membership.ofVoters(List.of("self", "a", "b")));
     }
 
     /** The maximum term and the maximum position come from different peers. */

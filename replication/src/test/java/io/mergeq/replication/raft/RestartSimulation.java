@@ -2,6 +2,7 @@ package io.mergeq.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicationStatus;
@@ -83,6 +84,7 @@ final class RestartSimulation {
         }
 
         void storeLog(Log log) {
+            oldDisks.add(disk);
             disk = new Disk(disk.term, disk.votedId, log);
         }
 
@@ -90,15 +92,22 @@ final class RestartSimulation {
             storeLog(new Log(disk.log, disk.term, membership));
         }
 
+        /** Checks the gate whether or not a candidate asks now. */
+        void checkVotingRight() {
+            if (gate.allowsVote(Long.MAX_VALUE, disk.log.position) && !disk.log.startsWith(promisedLog)) {
+                throw new AssertionError("[" + id + " votes only after it has caught up]");
+            }
+        }
+
         void grantVote(String candidateId) {
-            assertThat(disk.log.startsWith(promisedLog))
-                    .as("%s votes only after it has caught up", id)
-                    .isTrue();
+            oldDisks.add(disk);
             disk = new Disk(disk.term, candidateId, disk.log);
         }
     }
 
     private final SplittableRandom random;
+    private final double faultProbability;
+    private final int stepsPerFault;
     private final List<Node> nodes;
     private final List<Delivery> messages = new ArrayList<>();
     private final Set<Long> electedTerms = new HashSet<>();
@@ -107,6 +116,8 @@ final class RestartSimulation {
 
     RestartSimulation(long seed, int memberCount) {
         random = new SplittableRandom(seed);
+        faultProbability = random.nextDouble(0.05, 0.4);
+        stepsPerFault = drawElement(List.of(100, 300, 1_000));
         List<String> ids = IntStream.range(0, memberCount)
                 .mapToObj(index -> "node-" + index)
                 .toList();
@@ -117,23 +128,22 @@ final class RestartSimulation {
     /** Checks safety under random faults, and then that each node restarts beside a dead one. */
     void runScenario() {
         for (int step = 0; step < FAULT_STEP_COUNT; step++) {
-            if (random.nextInt(100) == 0) {
+            if (random.nextInt(stepsPerFault) == 0) {
                 restartNode(drawElement(nodes));
-            } else if (random.nextInt(150) == 0) {
+            } else if (random.nextInt(stepsPerFault) == 0) {
                 nodes.forEach(node -> node.isolated = random.nextInt(4) == 0);
             }
             runStep();
+            nodes.forEach(Node::checkVotingRight);
         }
         injectsFaults = false;
         nodes.forEach(node -> node.isolated = false);
         runUntil("every node serves", this::isServing);
         Node dead = drawElement(nodes);
-        dead.isolated = true;
-        if (nodes.size() < 5) {
-            runUntil(
-                    "the dead node is demoted",
-                    () -> !committedLog.membership.getAllVoterIds().contains(dead.id));
+        if (nodes.size() == 5) {
+            restartLearnerBesideDeadVoter(drawElement(listPeers(dead)), dead);
         }
+        isolateUntilDemoted(dead);
         nodes.stream().filter(node -> !node.isolated).forEach(node -> {
             restartNode(node);
             runUntil("a node restarts beside a dead one", this::isServing);
@@ -141,6 +151,22 @@ final class RestartSimulation {
         dead.isolated = false;
         restartNode(dead);
         runUntil("the dead node returns", this::isServing);
+    }
+
+    /** Of five members only one can be a learner, so {@code dead} remains a voter. */
+    private void restartLearnerBesideDeadVoter(Node learner, Node dead) {
+        isolateUntilDemoted(learner);
+        dead.isolated = true;
+        learner.isolated = false;
+        restartNode(learner);
+        runUntil("a learner restarts beside a dead voter", this::isServing);
+    }
+
+    private void isolateUntilDemoted(Node node) {
+        node.isolated = true;
+        runUntil(
+                "a dead node is demoted",
+                () -> !committedLog.membership.getAllVoterIds().contains(node.id));
     }
 
     private boolean isServing() {
@@ -183,8 +209,13 @@ final class RestartSimulation {
         } else if (random.nextInt(hasLeader(node) ? 200 : 8) == 0) {
             startElection(node);
         }
-        if (random.nextInt(20) == 0) {
-            node.oldDisks.add(node.disk);
+    }
+
+    /** May restart {@code node} at the worst moment: its response has been counted, and the majority may be incomplete. */
+    private void restartAfterResponse(Node node) {
+        if (injectsFaults && random.nextInt(50) == 0) {
+            restartNode(node);
+            pollPeers(node);
         }
     }
 
@@ -193,7 +224,7 @@ final class RestartSimulation {
                 .filter(other -> other.hasLostData || other.equals(node))
                 .count();
         if (2 * lossCount < nodes.size() && random.nextInt(3) > 0) {
-            node.disk = drawElement(node.oldDisks);
+            node.disk = random.nextBoolean() ? Iterables.getLast(node.oldDisks) : drawElement(node.oldDisks);
             node.hasLostData = true;
         }
         // Incarnations fence the messages of the earlier process.
@@ -203,10 +234,11 @@ final class RestartSimulation {
         node.gate.recordStoredTerm(node.disk.term);
     }
 
+    /** A fault loses an answer, or lets one through a partition. */
     private void pollPeers(Node node) {
         Map<String, Node> peers = new TreeMap<>();
         listPeers(node).stream()
-                .filter(peer -> areConnected(node, peer) && !drawFault())
+                .filter(peer -> areConnected(node, peer) != drawFault())
                 .forEach(peer -> peers.put(peer.id, peer));
         PollingRound round = new PollingRound(
                 node.id, getState(node), new TreeMap<>(Maps.transformValues(peers, this::getState)), Set.of());
@@ -236,7 +268,10 @@ final class RestartSimulation {
                                 && peer.disk.votedId == null
                                 && log.position.isAtLeast(peer.disk.log.position)) {
                             peer.grantVote(node.id);
-                            sendMessage(peer, node, () -> countVote(node, peer, term));
+                            sendMessage(peer, node, () -> {
+                                countVote(node, peer, term);
+                                restartAfterResponse(peer);
+                            });
                         }
                     }
                 }));
@@ -275,7 +310,10 @@ final class RestartSimulation {
                         if (!peer.disk.log.startsWith(log)) {
                             peer.storeLog(log);
                         }
-                        sendMessage(peer, leader, () -> countAcknowledgement(leader, peer, log));
+                        sendMessage(peer, leader, () -> {
+                            countAcknowledgement(leader, peer, log);
+                            restartAfterResponse(peer);
+                        });
                     } else {
                         long peerTerm = Math.max(peer.disk.term, peer.gate.getBoundTerm());
                         sendMessage(peer, leader, () -> leader.raiseTerm(peerTerm));
@@ -346,7 +384,7 @@ final class RestartSimulation {
         Log log = node.disk.log;
         boolean ready =
                 node.gate.hasPassed() && log.membership.isFullVoter(node.id) && (hasLeader(node) || drawFault());
-        return new PeerState(node.disk.term, log.position, ready, log.membership);
+        return new PeerState(node.disk.term, log.position, ready, node.isLeader(), log.membership);
     }
 
     private boolean hasLeader(Node node) {
@@ -370,7 +408,7 @@ final class RestartSimulation {
     }
 
     private boolean drawFault() {
-        return injectsFaults && random.nextInt(10) == 0;
+        return injectsFaults && random.nextDouble() < faultProbability;
     }
 
     private <T> T drawElement(List<T> elements) {

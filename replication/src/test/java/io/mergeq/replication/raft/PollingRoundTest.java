@@ -1,0 +1,45 @@
+package io.mergeq.replication.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.mergeq.replication.Membership;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The rules whose violations {@link RestartSimulation} finds only once in hundreds of seeds. */
+class PollingRoundTest {
+    private static final Set<String> PEER_IDS = Set.of("a", "b", "c", "d");
+
+    @Test
+    void jointMembershipNeedsTheOldVotersToo() {
+        Membership joint = new Membership(Set.of("self", "a"), Set.of("self", "a", "b"), Set.of("b"));
+
+        assertThat(listMissingIds(joint, "a", "a")).containsExactly("b");
+    }
+
+    @Test
+    void voterNeedsEveryVoterEvenIfAMajorityIsReady() {
+        assertThat(listMissingIds(Membership.ofVoters(PEER_IDS).withVoter("self"), "a", "a", "b", "c"))
+                .containsExactly("d");
+    }
+
+    @Test
+    void learnerNeedsTheLeaderAndAReadyMajority() {
+        Membership membership = Membership.ofVoters(PEER_IDS).withLearner("self");
+
+        assertThat(listMissingIds(membership, "a", "a", "b", "c")).isEmpty();
+        assertThat(listMissingIds(membership, "d", "a", "b", "c")).containsExactly("d");
+        assertThat(listMissingIds(membership, "a", "a", "b")).containsExactly("c", "d");
+    }
+
+    private static List<String> listMissingIds(Membership membership, String leaderId, String... answeringIds) {
+        Map<String, PeerState> states = Maps.toMap(
+                List.of(answeringIds),
+                id -> new PeerState(1, new LogPosition(1, 1), /* ready= */ true, id.equals(leaderId), membership));
+        PeerState emptyState = new PeerState(0, LogPosition.EMPTY, false, false, Membership.ofVoters(List.of("self")));
+        return new PollingRound("self", emptyState, states, Set.of()).getMissingIds();
+    }
+}
