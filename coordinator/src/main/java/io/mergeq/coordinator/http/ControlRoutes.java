@@ -45,7 +45,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
                 ControlEndpoint.URGENCY,
                 call -> new Command.SetChangeUrgent(
                         call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
-        router.addGet("/v1/controls", this::listControls);
+        router.addRead("/v1/controls", this::listControls);
     }
 
     private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Command.Control> parser) {
@@ -80,8 +80,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private ControlPage listControls(ApiCall call) {
         call.checkParameters("cursor", "limit");
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
-        // This read makes the history query linearizable.
-        readControlVersion();
+        
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
         return new ControlPage(
                 page.items().stream()

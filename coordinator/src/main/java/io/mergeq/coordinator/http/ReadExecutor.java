@@ -90,12 +90,7 @@ final class ReadExecutor implements AutoCloseable {
     CompletableFuture<Void> serveRead(Context context, Supplier<Object> read) {
         return reads.runWithPermit(() -> runLinearizableRead(read)
                 .thenCompose(this::resolveBody)
-                .thenCompose(body -> runLocalRead(() -> Responses.encodeJson(body)))
-                .thenCompose(json -> CompletableFuture.runAsync(
-                        () -> Responses.writeEncodedJson(context, json),
-                        json.length > MAX_SMALL_RESPONSE_BYTES
-                                ? largeResponseThreads
-                                : MoreExecutors.directExecutor())));
+                .thenComposeAsync(body -> writeBody(context, body), readThreads));
     }
 
     int countLongPolls() {
@@ -116,7 +111,13 @@ final class ReadExecutor implements AutoCloseable {
         return read::readValue;
     }
 
-    private CompletableFuture<Object> resolveBody(Object result) {
+    /** Javalin sends the response on the thread that completes the future. */
+private CompletableFuture<Void> writeBody(Context context, Object body) {
+ byte[] json = Responses.encodeJson(body);
+ return CompletableFuture.runAsync(() -> Responses.writeEncodedJson(context, json), json.length > MAX_SMALL_RESPONSE_BYTES ? largeResponseThreads : MoreExecutors.directExecutor());
+}
+
+private CompletableFuture<Object> resolveBody(Object result) {
         if (result instanceof LongPoll poll) {
             return longPolls
                     .runWithPermit(poll.trigger())

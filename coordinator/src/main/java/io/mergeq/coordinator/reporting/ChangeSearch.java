@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.reporting;
 
+import java.util.regex.Matcher;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -135,7 +137,7 @@ public final class ChangeSearch {
 
     /** The changes that match one filter. A change keeps its sequence and its text when it becomes final. */
     private final class Matches {
-        private final Predicate<String> textFilter;
+        private final Matcher textMatcher;
         private final @Nullable String target;
         /** The matching sequences, less {@link #firstSequence}. */
         private final BitSet offsets = new BitSet();
@@ -144,9 +146,9 @@ public final class ChangeSearch {
         private long nextSequence;
 
         Matches(Filter filter) {
-            textFilter = Pattern.compile(
+            textMatcher = Pattern.compile(
                             filter.text(), Pattern.LITERAL | Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE)
-                    .asPredicate();
+                    .matcher("");
             target = filter.target();
         }
 
@@ -174,9 +176,9 @@ public final class ChangeSearch {
             return (target == null
                             || listTargets(entry).contains(target)
                             || entry.targets().contains(ChangeSpec.ALL_TARGETS))
-                    && (entry.texts().stream().anyMatch(textFilter)
-                            || listTargets(entry).stream().anyMatch(textFilter));
-        }
+                    && (containsText(entry.texts()) || containsText(listTargets(entry))); }
+
+private boolean containsText(List<String> values) { for (String value : values) { if (textMatcher.reset(value).find()) { return true; } } return false; }
 
         private List<String> listTargets(SearchEntry entry) {
             return entry.hasMoreTargets() ? readOutcome(entry.id()).spec().targets() : entry.targets();
