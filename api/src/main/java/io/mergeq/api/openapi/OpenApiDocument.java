@@ -1,5 +1,7 @@
 package io.mergeq.api.openapi;
 
+import com.github.victools.jsonschema.generator.SchemaBuilder;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiError;
@@ -10,6 +12,7 @@ import java.util.regex.Pattern;
 public final class OpenApiDocument {
     private static final Pattern PATH_PARAMETER = Pattern.compile("\\{(\\w+)}");
     private static final String SECURITY_SCHEME = "userToken";
+private static final String SCHEMA_PATH = "components/schemas";
 
     private OpenApiDocument() {}
 
@@ -23,8 +26,8 @@ public final class OpenApiDocument {
                 .putObject(SECURITY_SCHEME)
                 .put("type", "http")
                 .put("scheme", "bearer");
-        SchemaGenerator requests = new SchemaGenerator(components.withObjectProperty("schemas"), true);
-        SchemaGenerator responses = new SchemaGenerator(components.withObjectProperty("schemas"), false);
+        SchemaBuilder requests = Schemas.createBuilder(true);
+SchemaBuilder responses = Schemas.createBuilder(false);
         for (Operation operation : Operations.ALL) {
             ObjectNode node = paths.withObjectProperty(operation.path())
                     .putObject(operation.method())
@@ -33,10 +36,13 @@ public final class OpenApiDocument {
             describeRequest(operation, node, requests);
             describeResponses(operation, node.putObject("responses"), responses);
         }
-        return document;
+        ObjectNode schemas = components.putObject("schemas");
+schemas.setAll(responses.collectDefinitions(SCHEMA_PATH));
+schemas.setAll(requests.collectDefinitions(SCHEMA_PATH));
+return document;
     }
 
-    private static void describeRequest(Operation operation, ObjectNode node, SchemaGenerator schemas) {
+    private static void describeRequest(Operation operation, ObjectNode node, SchemaBuilder schemas) {
         if (operation.path().startsWith("/v1/")) {
             node.putArray("security").addObject().putArray(SECURITY_SCHEME);
         }
@@ -49,25 +55,25 @@ public final class OpenApiDocument {
                         .put("name", match.group(1))
                         .put("in", "path")
                         .put("required", true)
-                        .set("schema", schemas.createSchema(String.class)));
+                        .set("schema", schemas.createSchemaReference(String.class)));
         for (Operation.Parameter parameter : operation.parameters()) {
             parameters
                     .addObject()
                     .put("name", parameter.name())
                     .put("in", parameter.location())
                     .put("description", parameter.description())
-                    .set("schema", schemas.createSchema(parameter.type()));
+                    .set("schema", schemas.createSchemaReference(parameter.type()));
         }
         if (operation.requestType() != null) {
             setContent(
                     node.putObject("requestBody").put("required", true),
                     Operation.JSON,
-                    schemas.createSchema(operation.requestType()));
+                    schemas.createSchemaReference(operation.requestType()));
         }
     }
 
-    private static void describeResponses(Operation operation, ObjectNode node, SchemaGenerator schemas) {
-        ObjectNode schema = schemas.createSchema(operation.responseType());
+    private static void describeResponses(Operation operation, ObjectNode node, SchemaBuilder schemas) {
+        ObjectNode schema = schemas.createSchemaReference(operation.responseType());
         setContent(node.putObject("200").put("description", "Success"), operation.mediaType(), schema);
         if (operation.path().equals("/readyz")) {
             setContent(node.putObject("503").put("description", "Not ready"), operation.mediaType(), schema);
@@ -75,7 +81,7 @@ public final class OpenApiDocument {
         setContent(
                 node.putObject("default").put("description", "Failure"),
                 Operation.JSON,
-                schemas.createSchema(ApiError.class));
+                schemas.createSchemaReference(ApiError.class));
     }
 
     private static void setContent(ObjectNode message, String mediaType, ObjectNode schema) {
