@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** One build of a change. {@code result} and {@code finishedAtMs} are absent while it holds its slot. */
 public record BuildDetail(
         String id,
-        BuildKind kind,
-        BuildState state,
+        Kind kind,
+        State state,
         int assumesLandedCount,
         List<String> assumesLanded,
         int assumesNotLandedCount,
@@ -20,6 +20,17 @@ public record BuildDetail(
         @Nullable String jobUrl,
         long fundedAtMs,
         @Nullable Long finishedAtMs,
-        @Nullable BuildResult result,
+        @Nullable Result result,
         List<String> failedTargets,
-        @Nullable CancelReason cancelReason) {}
+        @Nullable Cancellation cancelReason) {
+/** The purpose of a build. */
+public enum Kind { SPECULATIVE, HEDGE, PROBE, MAINLINE_CHECK }
+
+/** A build holds a slot until it is finished. */
+public enum State { RUNNING, CANCELLING, FINISHED }
+
+/** How a build ended. */
+public enum Result { PASSED, FAILED, CANCELLED, LOST }
+
+/** Why a build was asked to stop. */
+public enum Cancellation { REFUTED, HEAD_RESOLVED, PREEMPTED, SESSION_SUSPECTED, INVALIDATED }}

@@ -13,11 +13,11 @@ import java.util.regex.Pattern;
 public record BuildLog(String build, String text, long nextOffset, boolean complete) {
     private static final Pattern BUILD_ID = Pattern.compile("b\\d{1,18}");
 
-    /** Parses a build id, or throws an {@link ApiException} that names {@code field}. */
-    public static BuildId parseBuildId(String field, String text) {
+    /** Returns the number of a build id, or throws an {@link ApiException} that names {@code field}. */
+    public static long parseBuildId(String field, String text) {
         if (!BUILD_ID.matcher(text).matches()) {
             throw ApiException.forField(field, "must be a build id such as b12, got '" + text + "'");
         }
-        return new BuildId(Long.parseLong(text.substring(1)));
+        return Long.parseLong(text.substring(1));
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ChangeDetail(
         String id,
         ChangeState state,
-        @Nullable HoldReason holdReason,
+        @Nullable Hold holdReason,
         long sequence,
         boolean urgent,
         String author,

@@ -9,9 +9,7 @@ public enum ChangeState {
     FAILED,
     CANCELLED;
 
-    public static ChangeState of(FinalState state) {
-        return valueOf(state.name());
-    }
+    
 
     public boolean isFinal() {
         return this != PENDING;

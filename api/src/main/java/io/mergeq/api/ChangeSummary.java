@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ChangeSummary(
         String id,
         ChangeState state,
-        @Nullable HoldReason holdReason,
+        @Nullable Hold holdReason,
         long sequence,
         boolean urgent,
         String author,

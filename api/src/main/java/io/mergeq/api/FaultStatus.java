@@ -10,15 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param build a failed build, whose log shows the cause
  */
 public record FaultStatus(long sinceMs, String build) {
-    public static @Nullable FaultStatus fromQuarantine(@Nullable Fault fault) {
-        return fault == null
-                ? null
-                : new FaultStatus(fault.sinceMs(), fault.build().toString());
-    }
-
-    public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {
-        return outage == null
-                ? null
-                : new FaultStatus(outage.sinceMs(), outage.build().toString());
-    }
 }

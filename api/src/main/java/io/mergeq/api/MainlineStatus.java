@@ -21,7 +21,7 @@ public record MainlineStatus(
         int heldCount,
         int landingCount,
         @Nullable Breakage breakage,
-        @Nullable MainlineRewrite lastRewrite,
+        @Nullable Rewrite lastRewrite,
         @Nullable String remoteError) {
     /** What builds of the mainline alone have shown. */
     public enum Health {
@@ -33,25 +33,6 @@ public record MainlineStatus(
     /** The failed build of the mainline alone. */
     public record Breakage(@Nullable String commit, String build, List<String> targets) {}
 
-    /** Returns the status of {@code mainline}, or null for a queue without a repository whose mainline is not broken. */
-    public static @Nullable MainlineStatus of(MainlineView mainline) {
-        if (mainline.getMode() == QueueMode.SIMULATED
-                && mainline.getBreakage() == null
-                && mainline.getRemoteError() == null) {
-            return null;
-        }
-        MainlineBreakage breakage = mainline.getBreakage();
-        LandingIntent intent = mainline.getIntent();
-        Health unbrokenHealth = mainline.isVerified() ? Health.HEALTHY : Health.UNVERIFIED;
-        return new MainlineStatus(
-                mainline.getCommit(),
-                breakage == null ? unbrokenHealth : Health.BROKEN,
-                mainline.getHeldChanges().size(),
-                intent == null ? 0 : intent.members().size(),
-                breakage == null
-                        ? null
-                        : new Breakage(breakage.commit(), breakage.build().toString(), breakage.targets()),
-                mainline.getLastRewrite(),
-                mainline.getRemoteError());
-    }
+    /** A push that removed {@code oldCommit} from the mainline. */
+public record Rewrite(String oldCommit, String commit, long detectedAtMs) {}
 }

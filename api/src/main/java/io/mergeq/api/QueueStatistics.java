@@ -22,7 +22,7 @@ public record QueueStatistics(
     public record Latency(long startAtMs, long endAtMs, int landedCount, long p50Ms, long p90Ms, long p99Ms) {}
 
     /** The slots that one kind of build holds now, and the slot time that it took for the latest final changes. */
-    public record BudgetUse(BuildKind kind, long runningCount, long cancellingCount, long recentBuildMs) {}
+    public record BudgetUse(BuildDetail.Kind kind, long runningCount, long cancellingCount, long recentBuildMs) {}
 
     /** A target of {@code pendingCount} changes. {@code dependencyCount} pairs of pending changes conflict on it. */
     public record ContendedTarget(String target, long pendingCount, long dependencyCount) {}

@@ -32,7 +32,9 @@ public record QueueSummary(
         int quarantinedWorkerCount,
         long workerSlotCount,
         long usableSlotCount,
-        @Nullable LandingPause landingPause,
+        @Nullable Pause landingPause,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,
-        long eventCursor) {}
+        long eventCursor) {
+/** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
+public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {} }

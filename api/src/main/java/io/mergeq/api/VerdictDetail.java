@@ -19,12 +19,15 @@ public record VerdictDetail(
         @Nullable String build,
         @Nullable Long mainlineIndex,
         @Nullable String commit,
-        @Nullable FailureReason reason,
+        @Nullable Reason reason,
         @Nullable String target,
         @Nullable String conflictsWith,
         @Nullable List<String> conflictCandidates,
         @Nullable String actor) {
-    /** Returns {@code message}, followed by the changes that are involved in a conflict. */
+    /** Why a change failed. */
+public enum Reason { BUILD_FAILED, PARENT_NOT_LANDED, BUILDS_LOST, MERGE_CONFLICT, EMPTY_DIFF, PUSH_REJECTED }
+
+/** Returns {@code message}, followed by the changes that are involved in a conflict. */
     public String describeOutcome() {
         if (conflictsWith != null) {
             return message + " (conflicts with " + conflictsWith + ")";

@@ -1,5 +1,7 @@
 package io.mergeq.cli;
 
+import io.mergeq.api.BuildDetail;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.ChangeState;
@@ -130,7 +132,7 @@ class CiJobsIT {
             ProcessCluster.waitUntil(
                     "the landing of " + id, () -> client.getChange(id).state() == ChangeState.LANDED);
             client.getChange(id).builds().stream()
-                    .filter(build -> build.result() == BuildResult.PASSED)
+                    .filter(build -> build.result() == BuildDetail.Result.PASSED)
                     .forEach(build -> jobUrls.add(String.valueOf(build.jobUrl())));
         }
         List<String> runs = Files.readAllLines(signals.resolve("runs"));

@@ -84,7 +84,7 @@ class ControlsIT {
         ProcessCluster.waitUntil(
                 "a passed build",
                 () -> client.getChange("fix").builds().stream()
-                        .anyMatch(build -> build.result() == BuildResult.PASSED));
+                        .anyMatch(build -> build.result() == BuildDetail.Result.PASSED));
 
         assertThat(runCommand("status")).contains("by admin: release freeze", "pending, urgent");
         assertThat(runCommand("workers")).containsPattern("worker-1 +drained").containsPattern("worker-2 +active");

@@ -1,5 +1,7 @@
 package io.mergeq.cli;
 
+import io.mergeq.api.BuildDetail;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.BuildLog;
@@ -94,9 +96,9 @@ class RealBuildsIT {
             ProcessCluster.waitUntil(
                     "the first attempt to expire",
                     () -> client.getChange("change").builds().stream()
-                            .anyMatch(build -> build.result() == BuildResult.LOST));
+                            .anyMatch(build -> build.result() == BuildDetail.Result.LOST));
             String worker = client.getChange("change").builds().stream()
-                    .filter(build -> build.result() == BuildResult.LOST)
+                    .filter(build -> build.result() == BuildDetail.Result.LOST)
                     .findFirst()
                     .orElseThrow()
                     .worker();

@@ -59,7 +59,7 @@ class WorkerCredentialsIT {
 
             assertThat(client.getChange("change").builds())
                     .map(BuildDetail::state)
-                    .containsExactly(BuildState.RUNNING);
+                    .containsExactly(BuildDetail.State.RUNNING);
             assertThat(client.getClusterStatus().workers())
                     .filteredOn(worker -> worker.name().equals(owner))
                     .hasSize(1);

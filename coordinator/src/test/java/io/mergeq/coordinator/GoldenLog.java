@@ -1,5 +1,7 @@
 package io.mergeq.coordinator;
 
+import io.mergeq.api.mapping.LogEventMapper;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -35,7 +37,7 @@ final class GoldenLog {
             }
             for (QueueEvent event : transition.events()) {
                 events.add(ApiJson.MAPPER.readTree(
-                        ApiJson.formatJson(LogEntry.fromQueueEvent(transition.timeMs(), event, store.getView()))));
+                        ApiJson.formatJson(LogEventMapper.toLogEntry(transition.timeMs(), event, store.getView()))));
             }
         }
         return result;

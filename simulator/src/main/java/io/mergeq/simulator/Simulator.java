@@ -1,5 +1,7 @@
 package io.mergeq.simulator;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.Command;
@@ -158,7 +160,7 @@ public final class Simulator {
         SimulationSpec simulation = workload.getSimulation(change);
         simulations.put(spec.id(), simulation);
         Submission submission =
-                new Submission(spec, simulation.toPayload(), PRINCIPAL, String.valueOf(submittedCount++));
+                new Submission(spec, SimulationPayloads.toPayload(simulation), PRINCIPAL, String.valueOf(submittedCount++));
         Rejection rejection = applyCommand(new Command.SubmitChange(submission)).rejection();
         if (rejection != null) {
             throw new IllegalArgumentException("change " + spec.id() + " is invalid: " + rejection.message());

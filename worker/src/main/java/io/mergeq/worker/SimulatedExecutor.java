@@ -1,5 +1,7 @@
 package io.mergeq.worker;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.simulation.SimulationSpec;
@@ -55,7 +57,7 @@ public final class SimulatedExecutor implements BuildExecutor {
         try {
             return BuildModel.computeBuild(
                     request,
-                    change -> specsByPayload.asMap().computeIfAbsent(change.payload(), SimulationSpec::fromPayload));
+                    change -> specsByPayload.asMap().computeIfAbsent(change.payload(), SimulationPayloads::fromPayload));
         } catch (IllegalArgumentException e) {
             BuildReport report =
                     new BuildReport(BuildResult.LOST, List.of(), "cannot simulate the build: " + e.getMessage());

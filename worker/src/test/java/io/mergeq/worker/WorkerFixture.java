@@ -1,5 +1,7 @@
 package io.mergeq.worker;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -69,7 +71,7 @@ final class WorkerFixture implements CoordinatorTransport {
     }
 
     static BuildRequest createRequest(BuildId id, double durationS) {
-        Payload payload = SimulationSpec.of(durationS, 0, List.of()).toPayload();
+        Payload payload = SimulationPayloads.toPayload(SimulationSpec.of(durationS, 0, List.of()));
         return new BuildRequest(
                 id,
                 BuildKind.SPECULATIVE,

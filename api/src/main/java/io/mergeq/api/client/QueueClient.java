@@ -127,7 +127,7 @@ public final class QueueClient {
     /** Returns the log from {@code offset} on, which is the {@link BuildLog#nextOffset} of an earlier call. */
     public BuildLog getBuildLog(String build, long offset) {
         return transport.sendRequest(
-                ApiRequest.createGet("/v1/builds/" + BuildLog.parseBuildId("build", build) + "/log")
+                ApiRequest.createGet("/v1/builds/b" + BuildLog.parseBuildId("build", build) + "/log")
                         .withParameter("offset", offset),
                 BuildLog.class);
     }

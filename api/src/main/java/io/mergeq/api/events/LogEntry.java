@@ -1,5 +1,10 @@
 package io.mergeq.api.events;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -26,9 +31,18 @@ public record LogEntry(double timeS, LogEvent event) {
             .registerSubtypes(LogEvent.class.getPermittedSubclasses())
             .build();
 
-    public static LogEntry fromQueueEvent(long timeMs, QueueEvent event, SequenceIndex index) {
-        return new LogEntry(timeMs / 1000.0, LogEventMapper.mapEvent(event, index));
-    }
+    /** The fields that hold a change id or a list of them, in any type of event. */
+private static final List<String> CHANGE_ID_FIELDS = List.of("change", "head", "parent", "before", "conflicts_with", "conflict_candidates", "assumes_landed", "assumes_not_landed", "changes", "landed_changes");
+
+static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
+ ObjectNode json = MAPPER.valueToTree(event);
+ for (String field : CHANGE_ID_FIELDS) {
+  JsonNode value = json.path(field);
+  if (value.isTextual()) { json.put(field, mapper.apply(value.textValue())); }
+  else if (value.isArray()) { ArrayNode ids = json.putArray(field); value.forEach(id -> ids.add(mapper.apply(id.textValue()))); }
+ }
+ return MAPPER.convertValue(json, LogEvent.class);
+}
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static LogEntry fromJson(ObjectNode json) throws JsonProcessingException {

@@ -23,7 +23,7 @@ public sealed interface LogEvent {
 
     /** Returns this event with {@code mapper} applied to every change id. */
     default LogEvent mapChangeIds(UnaryOperator<String> mapper) {
-        return LogEventMapper.mapChangeIds(this, mapper);
+        return LogEntry.mapChangeIds(this, mapper);
     }
 
     @JsonTypeName("change_accepted")

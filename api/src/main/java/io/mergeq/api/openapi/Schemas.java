@@ -41,7 +41,7 @@ final class Schemas {
                 .withPropertyNameOverrideResolver(field -> SnakeCaseStrategy.INSTANCE.translate(field.getName()))
                 .withRequiredCheck(field -> isRequired(field, describesRequests));
         config.forTypesInGeneral()
-                .withPropertySorter((first, second) -> 0)
+                
                 .withDefinitionNamingStrategy((key, context) -> key.getType().getErasedType().getName().replaceAll(".*\\.|\\$", ""))
                 .withCustomDefinitionProvider(Schemas::defineLogEntry)
                 .withTypeAttributeOverride((schema, scope, context) -> addEventFields(schema, scope.getType()));

@@ -34,9 +34,7 @@ public record SimulationSpec(
         double durationVariation,
         double minFlakeFraction,
         SimulationEnvironment environment) {
-    public static final String PAYLOAD_TYPE = "simulation/1";
-
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    
 
     public SimulationSpec {
         FieldChecks.requireSeconds("duration_s", durationS);
@@ -69,38 +67,6 @@ public record SimulationSpec(
                 Objects.requireNonNullElse(durationVariation, 0.0),
                 Objects.requireNonNullElse(minFlakeFraction, 1.0),
                 Objects.requireNonNullElse(environment, SimulationEnvironment.DEFAULT));
-    }
-
-    /** Parses {@code payload}, and throws an {@link IllegalArgumentException} if it has another type or invalid data. */
-    public static SimulationSpec fromPayload(Payload payload) {
-        if (!payload.type().equals(PAYLOAD_TYPE)) {
-            throw new IllegalArgumentException("payload type must be " + PAYLOAD_TYPE + ", got " + payload.type());
-        }
-        try {
-            return MAPPER.readValue(payload.data(), SimulationSpec.class);
-        } catch (JsonProcessingException exception) {
-            throw new IllegalArgumentException("payload data is invalid: " + exception.getOriginalMessage(), exception);
-        }
-    }
-
-    /** Returns the {@code with} and {@code without} ids of the defects. */
-    public List<ChangeId> listReferences() {
-        return defects.isEmpty()
-                ? List.of()
-                : defects.stream()
-                        .flatMap(defect -> Stream.of(defect.with(), defect.without()))
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .map(ChangeId::new)
-                        .toList();
-    }
-
-    public Payload toPayload() {
-        try {
-            return new Payload(PAYLOAD_TYPE, MAPPER.writeValueAsString(this), listReferences());
-        } catch (JsonProcessingException exception) {
-            throw new UncheckedIOException(exception);
-        }
     }
 
     /** Checks that {@code flakeTarget} and the target of each defect are among the change's {@code targets}. */

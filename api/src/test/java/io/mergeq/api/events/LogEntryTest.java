@@ -1,5 +1,7 @@
 package io.mergeq.api.events;
 
+import io.mergeq.api.mapping.LogEventMapper;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,7 +90,7 @@ class LogEntryTest {
                         .toList())
                 .contains(MainlineEvent.class.getPermittedSubclasses());
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEntry.fromQueueEvent(1500, event, SEQUENCE_INDEX);
+            LogEntry entry = LogEventMapper.toLogEntry(1500, event, SEQUENCE_INDEX);
             assertThat(MAPPER.readValue(MAPPER.writeValueAsString(entry), LogEntry.class))
                     .isEqualTo(entry);
         }
@@ -97,7 +99,7 @@ class LogEntryTest {
     @Test
     void mapsEveryChangeIdAndNothingElse() {
         for (QueueEvent event : EVENTS) {
-            LogEntry entry = LogEntry.fromQueueEvent(0, event, SEQUENCE_INDEX);
+            LogEntry entry = LogEventMapper.toLogEntry(0, event, SEQUENCE_INDEX);
             LogEntry renamed = new LogEntry(0, entry.event().mapChangeIds(id -> "new-" + id));
             assertThat(renamed.toJson().toString())
                     .isEqualTo(entry.toJson().toString().replace("old-", "new-old-"));
@@ -107,7 +109,7 @@ class LogEntryTest {
     @Test
     void writesFlatJson() throws IOException {
         assertThat(MAPPER.writeValueAsString(
-                        LogEntry.fromQueueEvent(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
+                        LogEventMapper.toLogEntry(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
                 .isEqualTo("""
                 {"time_s":1800000000.500,"type":"build_funded","build":"b3","head":"old-b","kind":"hedge",\
                 "assumes_landed":["old-a"],"assumes_not_landed":[],"session":"s","worker":"w"}""");

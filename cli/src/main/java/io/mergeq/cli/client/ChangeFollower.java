@@ -82,9 +82,9 @@ final class ChangeFollower {
 
     private static String describeProgress(ChangeDetail change) {
         return "pending: " + change.dependencyCount() + " unresolved dependencies; builds: "
-                + countBuilds(change, build -> build.state() == BuildState.RUNNING) + " running, "
-                + countBuilds(change, build -> build.result() == BuildResult.PASSED) + " passed, "
-                + countBuilds(change, build -> build.result() == BuildResult.FAILED) + " failed";
+                + countBuilds(change, build -> build.state() == BuildDetail.State.RUNNING) + " running, "
+                + countBuilds(change, build -> build.result() == BuildDetail.Result.PASSED) + " passed, "
+                + countBuilds(change, build -> build.result() == BuildDetail.Result.FAILED) + " failed";
     }
 
     private static long countBuilds(ChangeDetail change, Predicate<BuildDetail> filter) {

@@ -9,7 +9,6 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSummary;
-import io.mergeq.api.HoldText;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
@@ -132,7 +131,7 @@ final class ChangePrinter {
             return formatEnum(change.state()) + " for " + duration + (change.urgent() ? ", urgent" : "")
                     + (change.holdReason() == null
                             ? ""
-                            : ", held because " + HoldText.describeHold(change.holdReason()));
+                            : ", held because " + change.holdReason().getDescription());
         }
         return formatEnum(change.state()) + " after " + duration + ": " + verdict.describeOutcome();
     }

@@ -98,8 +98,8 @@ public final class LogsCommand implements Callable<Integer> {
     /** Returns the oldest running build, preferring one that can land the change. */
     private static Optional<String> findRunningBuild(ChangeDetail change) {
         return change.builds().stream()
-                .filter(candidate -> candidate.state() == BuildState.RUNNING)
-                .min(Comparator.comparing(candidate -> candidate.kind() == BuildKind.PROBE))
+                .filter(candidate -> candidate.state() == BuildDetail.State.RUNNING)
+                .min(Comparator.comparing(candidate -> candidate.kind() == BuildDetail.Kind.PROBE))
                 .map(BuildDetail::id);
     }
 
@@ -122,8 +122,8 @@ public final class LogsCommand implements Callable<Integer> {
         }
         return change.builds().stream()
                 .filter(candidate -> candidate.result() != null)
-                .max(Comparator.comparing((BuildDetail candidate) -> candidate.result() == BuildResult.FAILED)
-                        .thenComparing(candidate -> candidate.result() == BuildResult.PASSED)
+                .max(Comparator.comparing((BuildDetail candidate) -> candidate.result() == BuildDetail.Result.FAILED)
+                        .thenComparing(candidate -> candidate.result() == BuildDetail.Result.PASSED)
                         .thenComparingLong(BuildDetail::fundedAtMs))
                 .map(BuildDetail::id)
                 .or(() -> runningBuild)

@@ -37,7 +37,7 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                                         ? ""
                                         : ", " + queue.quarantinedWorkerCount()
                                                 + " quarantined: see 'mergeq workers'"));
-        LandingPause pause = queue.landingPause();
+        QueueSummary.Pause pause = queue.landingPause();
         if (pause != null) {
             fields.addRow(
                     "Landing",
@@ -80,7 +80,7 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                             + " fails without any change: see 'mergeq logs --build " + breakage.build()
                             + "', then submit or push a fix");
         }
-        MainlineRewrite rewrite = mainline.lastRewrite();
+        MainlineStatus.Rewrite rewrite = mainline.lastRewrite();
         if (rewrite != null) {
             fields.addRow(
                     "Last rewrite",

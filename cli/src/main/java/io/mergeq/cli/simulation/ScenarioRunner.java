@@ -1,7 +1,7 @@
 package io.mergeq.cli.simulation;
 
 import io.mergeq.api.events.LogEntry;
-import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.cli.ProgressReporter;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;

@@ -113,7 +113,7 @@ class RecoveryIT {
         cluster.restartStoppedNodes();
 
         assertThat(client.getChange("first").state()).isEqualTo(ChangeState.LANDED);
-        assertThat(client.getChange("pending").builds().get(0).result()).isEqualTo(BuildResult.CANCELLED);
+        assertThat(client.getChange("pending").builds().get(0).result()).isEqualTo(BuildDetail.Result.CANCELLED);
         assertThatThrownBy(() -> client.getChange("lost"))
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_FOUND));

@@ -82,7 +82,9 @@ class WebPageIT {
                 .contains("lands in about", "Chance to land")
                 .containsPattern("blocker +<b>target +running");
 
-        browser.applyAction("Mark urgent", null);
+        // Otherwise the urgent change would overtake its blocker and land.
+client.getControls().setChangeUrgent("blocker", true);
+browser.applyAction("Mark urgent", null);
         browser.waitForCount(".badge.urgent", 1);
         browser.applyAction("Cancel change", null);
         browser.waitForText(".banner", "Cancelled");

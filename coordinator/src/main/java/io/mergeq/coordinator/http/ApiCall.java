@@ -70,7 +70,7 @@ final class ApiCall {
 
     /** Returns the path parameter {@code id} of a route for builds. */
     BuildId getBuildId() {
-        return BuildLog.parseBuildId("id", context.pathParam("id"));
+        return new BuildId(BuildLog.parseBuildId("id", context.pathParam("id")));
     }
 
     /** Refuses malformed or repeated query parameters and those other than {@code names}, so that no filter is ignored. */

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.mapping.LogEventMapper;
+
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ControlEndpoint;
@@ -84,7 +86,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
         return new ControlPage(
                 page.items().stream()
-                        .map(logged -> LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), service.getHistory()))
+                        .map(logged -> LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), service.getHistory()))
                         .toList(),
                 page.nextCursor());
     }

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.mapping.LogEventMapper;
+
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
@@ -72,7 +74,7 @@ record EventRoutes(QueueService service, EventWatcher watcher) {
             while (entries.size() < eventCount && elementCount < MAX_PAGE_ELEMENT_COUNT) {
                 int readCount = Math.min(EVENTS_PER_READ, limit - entries.size());
                 for (LoggedEvent logged : history.readEvents(afterSequence + entries.size(), readCount)) {
-                    entries.add(LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), history));
+                    entries.add(LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), history));
                     elementCount += countListElements(logged.event());
                 }
             }

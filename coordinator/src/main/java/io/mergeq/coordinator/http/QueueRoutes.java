@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.mapping.StatusMapper;
+
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
@@ -70,9 +72,9 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                 ledger.streamActiveSessions()
                         .mapToLong(WorkerSession::slotCount)
                         .sum(),
-                queue.getLandingPause(),
-                MainlineStatus.of(queue.getMainline()),
-                FaultStatus.fromOutage(queue.getAttribution().getOutage()),
+                StatusMapper.fromPause(queue.getLandingPause()),
+                StatusMapper.fromMainline(queue.getMainline()),
+                StatusMapper.fromOutage(queue.getAttribution().getOutage()),
                 service.getHistory().getLastEventSequence());
     }
 
@@ -87,7 +89,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                         ledger.getSessionBuilds(session.id()).size(),
                         session.suspected(),
                         drainedWorkers.contains(session.workerName()),
-                        FaultStatus.fromQuarantine(
+                        StatusMapper.fromQuarantine(
                                 queue.getAttribution().getQuarantines().get(session.workerName()))))
                 .toList();
     }

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.mergeq.api.ApiException;
@@ -93,7 +95,7 @@ record SubmissionRoutes(QueueService service, PendingChangeLimit pendingLimit, b
                 request.targets(),
                 request.linesChanged(),
                 parent == null ? null : new ChangeId(parent));
-        Payload payload = request.simulation().toPayload();
+        Payload payload = SimulationPayloads.toPayload(request.simulation());
         return new Submission(spec, payload, submitter, computeDigest(spec, payload));
     }
 

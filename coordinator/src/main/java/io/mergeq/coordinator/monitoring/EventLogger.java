@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.monitoring;
 
+import io.mergeq.api.mapping.LogEventMapper;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.coordinator.storage.LoggedEvent;
@@ -19,7 +21,7 @@ final class EventLogger {
     static void logEvent(LoggedEvent logged, SequenceIndex index) {
         Level level = getLevel(logged.event());
         if (LOG.isEnabledForLevel(level)) {
-            ObjectNode fields = LogEntry.fromQueueEvent(logged.timeMs(), logged.event(), index)
+            ObjectNode fields = LogEventMapper.toLogEntry(logged.timeMs(), logged.event(), index)
                     .toJson();
             fields.remove("time_s");
             LOG.atLevel(level).log("{} {}", fields.remove("type").asText(), fields);

@@ -1,5 +1,10 @@
 package io.mergeq.coordinator.reporting;
 
+import io.mergeq.api.Hold;
+
+import static io.mergeq.api.mapping.StatusMapper.convertEnum;
+import static io.mergeq.api.mapping.StatusMapper.convertNullableEnum;
+
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
@@ -37,7 +42,7 @@ public record ChangeMapper(int maxListLength) {
         return new ChangeSummary(
                 spec.id().value(),
                 ChangeState.PENDING,
-                change.getHoldReason(),
+                convertNullableEnum(change.getHoldReason(), Hold.class),
                 change.getSequence(),
                 change.isUrgent(),
                 spec.author(),
@@ -52,7 +57,7 @@ public record ChangeMapper(int maxListLength) {
     public static ChangeSummary toSummary(FinalChangeSummary change) {
         return new ChangeSummary(
                 change.id().value(),
-                ChangeState.of(change.state()),
+                convertEnum(change.state(), ChangeState.class),
                 null,
                 change.sequence(),
                 false,
@@ -141,8 +146,7 @@ public record ChangeMapper(int maxListLength) {
         BuildCompletion completion = build.completion();
         return new BuildDetail(
                 spec.id().toString(),
-                spec.kind(),
-                state,
+                convertEnum(spec.kind(), BuildDetail.Kind.class), convertEnum(state, BuildDetail.State.class),
                 spec.assumesLanded().size(),
                 formatIds(spec.assumesLanded().listFirstIds(index, maxListLength)),
                 spec.assumesNotLanded().size(),
@@ -151,9 +155,9 @@ public record ChangeMapper(int maxListLength) {
                 build.jobUrl(),
                 spec.fundedAtMs(),
                 completion == null ? null : completion.finishedAtMs(),
-                build.result(),
+                convertNullableEnum(build.result(), BuildDetail.Result.class),
                 build.failedTargets(),
-                build.cancelReason());
+                convertNullableEnum(build.cancelReason(), BuildDetail.Cancellation.class));
     }
 
     private static VerdictDetail toVerdictDetail(Verdict verdict) {
@@ -176,7 +180,7 @@ public record ChangeMapper(int maxListLength) {
                     formatId(failed.build()),
                     null,
                     null,
-                    failed.reason(),
+                    convertEnum(failed.reason(), VerdictDetail.Reason.class),
                     failed.target(),
                     formatId(failed.conflictsWith()),
                     failed.conflictCandidates().isEmpty() ? null : formatIds(failed.conflictCandidates()),

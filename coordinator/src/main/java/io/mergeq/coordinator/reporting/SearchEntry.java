@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.reporting;
 
+import io.mergeq.api.mapping.StatusMapper;
+
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.core.queue.ChangeId;
@@ -25,7 +27,7 @@ record SearchEntry(
         return of(
                 change.toSubmission(),
                 change.outcome().sequence(),
-                ChangeState.of(change.outcome().verdict().state()));
+                StatusMapper.convertEnum(change.outcome().verdict().state(), ChangeState.class));
     }
 
     static SearchEntry of(Submission submission, long sequence, ChangeState state) {

@@ -1,9 +1,11 @@
 package io.mergeq.coordinator.reporting;
 
+import io.mergeq.api.Hold;
+import io.mergeq.api.mapping.StatusMapper;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.ChangeExplanation.WaitReason;
-import io.mergeq.api.HoldText;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
@@ -32,7 +34,7 @@ final class WaitClassifier {
         if (hold != null) {
             return new WaitStatus(
                     WaitReason.HELD,
-                    "Held because " + HoldText.describeHold(hold)
+                    "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
                             + ". On release it re-enters at the end of the queue and needs new builds.");
         } else if (remoteError != null) {
             return new WaitStatus(WaitReason.REMOTE_ERROR, "Nothing lands while the git remote fails: " + remoteError);

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.control;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,7 +88,7 @@ class SizeLimitTest {
     }
 
     private static Payload createPaddedPayload(int paddingBytes) {
-        Payload payload = SimulationSpec.of(5, 0, List.of()).toPayload();
+        Payload payload = SimulationPayloads.toPayload(SimulationSpec.of(5, 0, List.of()));
         return new Payload(payload.type(), payload.data() + " ".repeat(paddingBytes), List.of());
     }
 

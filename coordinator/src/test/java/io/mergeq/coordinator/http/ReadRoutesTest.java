@@ -70,7 +70,7 @@ class ReadRoutesTest {
         ChangeDetail change = server.client.getChange("a");
         assertThat(change.state()).isEqualTo(ChangeState.LANDED);
         assertThat(change.verdict().build()).isEqualTo(build.toString());
-        assertThat(change.builds()).extracting(BuildDetail::result).containsExactly(BuildResult.PASSED);
+        assertThat(change.builds()).extracting(BuildDetail::result).containsExactly(BuildDetail.Result.PASSED);
         assertErrorCode(ErrorCode.CHANGE_FINAL, () -> server.client.cancelChange("a"));
         assertErrorCode(ErrorCode.NOT_FOUND, () -> server.client.getChange("unknown"));
     }
@@ -82,13 +82,13 @@ class ReadRoutesTest {
         server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
         assertThat(server.client.cancelChange("a").builds())
                 .extracting(BuildDetail::state)
-                .containsExactly(BuildState.CANCELLING);
+                .containsExactly(BuildDetail.State.CANCELLING);
 
         server.service.applyCommand(
                 new Command.FinishBuild(new BuildId(1), session, BuildReport.of(BuildResult.CANCELLED)));
         assertThat(server.client.getChange("a").builds())
                 .extracting(BuildDetail::state)
-                .containsExactly(BuildState.FINISHED);
+                .containsExactly(BuildDetail.State.FINISHED);
     }
 
     @Test

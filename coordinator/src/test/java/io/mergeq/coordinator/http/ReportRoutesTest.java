@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.api.BuildDetail;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.ApiJson;
@@ -62,7 +64,7 @@ class ReportRoutesTest {
         assertThat(statistics.budgetUse())
                 .filteredOn(use -> use.runningCount() == 1)
                 .map(QueueStatistics.BudgetUse::kind)
-                .containsExactly(BuildKind.PROBE);
+                .containsExactly(BuildDetail.Kind.PROBE);
         assertThat(statistics.contendedTargets())
                 .containsExactly(new ContendedTarget("*", 1, 2), new ContendedTarget("//y", 2, 1));
         assertThat(statistics.flakyTargets()).containsExactly(new FlakyTarget("//x", 1, 1));

@@ -1,5 +1,7 @@
 package io.mergeq.coordinator.simulation;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
@@ -11,7 +13,7 @@ import java.util.List;
 final class GitPayloads {
     private static final String COMMIT_ID = "0".repeat(40);
     private static final Payload PASSING_BUILD =
-            SimulationSpec.of(5, 0, List.of()).toPayload();
+            SimulationPayloads.toPayload(SimulationSpec.of(5, 0, List.of()));
 
     private GitPayloads() {}
 

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
 import io.mergeq.core.ledger.BuildId;

@@ -88,7 +88,7 @@ public final class BranchLoad {
         endlessBuildWorker = isFinal || !branch.hasEndlessBuild()
                 ? Optional.empty()
                 : change.builds().stream()
-                        .filter(build -> build.state() == BuildState.RUNNING)
+                        .filter(build -> build.state() == BuildDetail.State.RUNNING)
                         .map(BuildDetail::worker)
                         .findFirst();
         return isFinal;

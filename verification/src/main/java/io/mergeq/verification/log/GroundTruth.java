@@ -1,5 +1,7 @@
 package io.mergeq.verification.log;
 
+import io.mergeq.api.mapping.SimulationPayloads;
+
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRequest;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 /** The workload of a log, indexed by change id. */
 final class GroundTruth {
     /** The build model receives parsed ground truth, so the payloads of its request are empty. */
-    private static final Payload EMPTY_PAYLOAD = new Payload(SimulationSpec.PAYLOAD_TYPE, "", List.of());
+    private static final Payload EMPTY_PAYLOAD = new Payload(SimulationPayloads.PAYLOAD_TYPE, "", List.of());
 
     private final Workload workload;
     private final Map<String, WorkloadChange> changes = new HashMap<>();
@@ -32,7 +34,7 @@ final class GroundTruth {
         this.workload = workload;
         for (WorkloadChange change : workload.changes()) {
             changes.put(change.id(), change);
-            for (ChangeId id : change.simulation().listReferences()) {
+            for (ChangeId id : SimulationPayloads.listReferences(change.simulation())) {
                 referrersById
                         .computeIfAbsent(id.value(), unused -> new ArrayList<>())
                         .add(change.id());
@@ -54,7 +56,7 @@ final class GroundTruth {
                 .map(change -> new BuildRequest.TreeChange(new ChangeId(change.id), EMPTY_PAYLOAD))
                 .toList();
         Set<ChangeId> landedReferences = tree.stream()
-                .flatMap(change -> getSimulation(change).listReferences().stream())
+                .flatMap(change -> SimulationPayloads.listReferences(getSimulation(change)).stream())
                 .filter(id -> state.isLanded(id.value()))
                 .collect(Collectors.toSet());
         List<BuildRequest.TreeChange> landedReferrers = tree.stream()

@@ -2,7 +2,7 @@ package io.mergeq.verification.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueStateMachine;

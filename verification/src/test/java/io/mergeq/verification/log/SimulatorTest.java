@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.events.LogEntry;
-import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.Command;

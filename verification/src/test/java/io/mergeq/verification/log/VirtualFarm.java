@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.ByteSource;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.api.events.TransitionConverter;
+import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueSnapshot;

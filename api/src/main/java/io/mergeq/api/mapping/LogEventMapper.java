@@ -1,4 +1,7 @@
-package io.mergeq.api.events;
+package io.mergeq.api.mapping;
+
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.LogEvent;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.core.AttributionEvent;
@@ -21,8 +24,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Creates log events from the state machine's events, and from other log events. */
-final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor<RuntimeException> {
+/** Creates log events from the state machine's events. */
+public final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor<RuntimeException> {
     private final SequenceIndex index;
     private @Nullable LogEvent result;
 
@@ -30,10 +33,10 @@ final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor
         this.index = index;
     }
 
-    static LogEvent mapEvent(QueueEvent event, SequenceIndex index) {
+    public static LogEntry toLogEntry(long timeMs, QueueEvent event, SequenceIndex index) {
         LogEventMapper mapper = new LogEventMapper(index);
         event.accept(mapper);
-        return Objects.requireNonNull(mapper.result);
+        return new LogEntry(timeMs / 1000.0, Objects.requireNonNull(mapper.result));
     }
 
     @Override
@@ -154,60 +157,7 @@ final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor
         result = MainlineEventMapper.mapEvent(mainline);
     }
 
-    static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
-        if (event instanceof LogEvent.BuildFunded funded) {
-            return new LogEvent.BuildFunded(
-                    funded.build(),
-                    mapper.apply(funded.head()),
-                    funded.kind(),
-                    mapAll(funded.assumesLanded(), mapper),
-                    mapAll(funded.assumesNotLanded(), mapper),
-                    funded.session(),
-                    funded.worker(),
-                    funded.targets());
-        } else if (event instanceof LogEvent.BuildCancelRequested request) {
-            return new LogEvent.BuildCancelRequested(
-                    request.build(), mapNullable(request.head(), mapper), request.reason());
-        } else if (event instanceof LogEvent.BuildFinished finished) {
-            return new LogEvent.BuildFinished(
-                    finished.build(),
-                    mapNullable(finished.head(), mapper),
-                    finished.result(),
-                    finished.failedTargets(),
-                    finished.message());
-        } else if (event instanceof LogEvent.ChangeAccepted accepted) {
-            return new LogEvent.ChangeAccepted(
-                    mapper.apply(accepted.change()),
-                    accepted.author(),
-                    accepted.targets(),
-                    mapNullable(accepted.parent(), mapper),
-                    accepted.submitter());
-        } else if (event instanceof LogEvent.ChangeLanded landed) {
-            return new LogEvent.ChangeLanded(mapper.apply(landed.change()), landed.build(), landed.mainlineIndex());
-        } else if (event instanceof LogEvent.ChangeFailed failed) {
-            return new LogEvent.ChangeFailed(
-                    mapper.apply(failed.change()),
-                    failed.reason(),
-                    failed.message(),
-                    failed.build(),
-                    failed.target(),
-                    mapNullable(failed.conflictsWith(), mapper),
-                    failed.conflictCandidates() == null ? null : mapAll(failed.conflictCandidates(), mapper));
-        } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
-            return new LogEvent.ChangeCancelled(mapper.apply(cancelled.change()), cancelled.actor());
-        } else if (event instanceof LogEvent.ChangeMoved moved) {
-            return new LogEvent.ChangeMoved(mapper.apply(moved.change()), mapNullable(moved.before(), mapper));
-        } else if (event instanceof LogEvent.PassesRequired required) {
-            return new LogEvent.PassesRequired(mapper.apply(required.change()), required.passCount());
-        } else if (event instanceof LogEvent.FailureDeferred deferred) {
-            return new LogEvent.FailureDeferred(mapper.apply(deferred.change()));
-        } else if (event instanceof LogEvent.FailuresDiscarded discarded) {
-            return new LogEvent.FailuresDiscarded(mapper.apply(discarded.change()), discarded.builds());
-        } else if (event instanceof LogEvent.UrgencyChanged changed) {
-            return new LogEvent.UrgencyChanged(mapper.apply(changed.change()), changed.urgent(), changed.actor());
-        }
-        return MainlineEventMapper.mapChangeIds(event, mapper);
-    }
+    
 
     private static LogEvent mapVerdict(String change, Verdict verdict) {
         if (verdict instanceof Verdict.Landed landed) {

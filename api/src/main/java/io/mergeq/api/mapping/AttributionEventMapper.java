@@ -1,4 +1,6 @@
-package io.mergeq.api.events;
+package io.mergeq.api.mapping;
+
+import io.mergeq.api.events.LogEvent;
 
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.AttributionEventVisitor;

@@ -1,4 +1,6 @@
-package io.mergeq.api.events;
+package io.mergeq.api.mapping;
+
+import io.mergeq.api.events.LogEvent;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.core.MainlineEvent;
@@ -76,26 +78,5 @@ final class MainlineEventMapper implements MainlineEventVisitor {
         result = new LogEvent.ChangeReleased(released.change().value(), released.targets());
     }
 
-    static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
-        if (event instanceof LogEvent.MainlineUpdated updated) {
-            return new LogEvent.MainlineUpdated(
-                    updated.oldCommit(),
-                    updated.commit(),
-                    updated.rewritten(),
-                    updated.targets(),
-                    updated.landedChanges().stream().map(mapper).toList());
-        } else if (event instanceof LogEvent.LandingBegun begun) {
-            return new LogEvent.LandingBegun(
-                    begun.intent(),
-                    begun.commit(),
-                    begun.changes().stream().map(mapper).toList());
-        } else if (event instanceof LogEvent.BuildsInvalidated invalidated) {
-            return new LogEvent.BuildsInvalidated(mapper.apply(invalidated.change()));
-        } else if (event instanceof LogEvent.ChangeHeld held) {
-            return new LogEvent.ChangeHeld(mapper.apply(held.change()), held.reason());
-        } else if (event instanceof LogEvent.ChangeReleased released) {
-            return new LogEvent.ChangeReleased(mapper.apply(released.change()), released.targets());
-        }
-        return event;
-    }
+    
 }

@@ -1,4 +1,6 @@
-package io.mergeq.api.events;
+package io.mergeq.api.mapping;
+
+import io.mergeq.api.events.LogEntry;
 
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
@@ -23,7 +25,7 @@ public final class TransitionConverter implements SequenceIndex {
             } else if (event instanceof MainlineEvent.ChangeReleased released) {
                 idsBySequence.put(released.sequence(), released.change());
             }
-            entries.add(LogEntry.fromQueueEvent(transition.timeMs(), event, this));
+            entries.add(LogEventMapper.toLogEntry(transition.timeMs(), event, this));
         }
         return entries;
     }
