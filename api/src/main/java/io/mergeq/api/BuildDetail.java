@@ -1,9 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.ledger.BuildKind;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.CancelReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +19,35 @@ public record BuildDetail(
         @Nullable Result result,
         List<String> failedTargets,
         @Nullable Cancellation cancelReason) {
-/** The purpose of a build. */
-public enum Kind { SPECULATIVE, HEDGE, PROBE, MAINLINE_CHECK }
+    /** The purpose of a build. */
+    public enum Kind {
+        SPECULATIVE,
+        HEDGE,
+        PROBE,
+        MAINLINE_CHECK
+    }
 
-/** A build holds a slot until it is finished. */
-public enum State { RUNNING, CANCELLING, FINISHED }
+    /** A build holds a slot until it is finished. */
+    public enum State {
+        RUNNING,
+        CANCELLING,
+        FINISHED
+    }
 
-/** How a build ended. */
-public enum Result { PASSED, FAILED, CANCELLED, LOST }
+    /** How a build ended. */
+    public enum Result {
+        PASSED,
+        FAILED,
+        CANCELLED,
+        LOST
+    }
 
-/** Why a build was asked to stop. */
-public enum Cancellation { REFUTED, HEAD_RESOLVED, PREEMPTED, SESSION_SUSPECTED, INVALIDATED }}
+    /** Why a build was asked to stop. */
+    public enum Cancellation {
+        REFUTED,
+        HEAD_RESOLVED,
+        PREEMPTED,
+        SESSION_SUSPECTED,
+        INVALIDATED
+    }
+}

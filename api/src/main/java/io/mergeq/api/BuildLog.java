@@ -1,6 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.ledger.BuildId;
 import java.util.regex.Pattern;
 
 /**

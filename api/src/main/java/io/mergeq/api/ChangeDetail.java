@@ -1,6 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.mainline.HoldReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

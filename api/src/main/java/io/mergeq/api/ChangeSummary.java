@@ -1,6 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.mainline.HoldReason;
 import org.jspecify.annotations.Nullable;
 
 /**

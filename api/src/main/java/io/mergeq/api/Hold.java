@@ -2,17 +2,21 @@ package io.mergeq.api;
 
 /** Why a change is outside the queue order although it is not final. */
 public enum Hold {
-MAINLINE_BROKEN("the mainline is broken"),
-MAINLINE_UNVERIFIED("a direct push may have broken the mainline"),
-MAINLINE_REWRITTEN("the mainline was rewritten"),
-REWRITE_CONFLICT("it conflicts with the rewritten mainline"),
-PARENT_HELD("its parent is held"),
-GRAPH_EXTENDED("a direct push extended the build graph");
+    MAINLINE_BROKEN("the mainline is broken"),
+    MAINLINE_UNVERIFIED("a direct push may have broken the mainline"),
+    MAINLINE_REWRITTEN("the mainline was rewritten"),
+    REWRITE_CONFLICT("it conflicts with the rewritten mainline"),
+    PARENT_HELD("its parent is held"),
+    GRAPH_EXTENDED("a direct push extended the build graph");
 
-private final String description;
+    private final String description;
 
-Hold(String description) { this.description = description; }
+    Hold(String description) {
+        this.description = description;
+    }
 
-/** Returns a clause that can follow "held because". */
-public String getDescription() { return description; }
+    /** Returns a clause that can follow "held because". */
+    public String getDescription() {
+        return description;
+    }
 }

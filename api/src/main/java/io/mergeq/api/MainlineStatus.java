@@ -1,10 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.MainlineView;
-import io.mergeq.core.mainline.LandingIntent;
-import io.mergeq.core.mainline.MainlineBreakage;
-import io.mergeq.core.mainline.MainlineRewrite;
-import io.mergeq.core.mainline.QueueMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,5 +29,5 @@ public record MainlineStatus(
     public record Breakage(@Nullable String commit, String build, List<String> targets) {}
 
     /** A push that removed {@code oldCommit} from the mainline. */
-public record Rewrite(String oldCommit, String commit, long detectedAtMs) {}
+    public record Rewrite(String oldCommit, String commit, long detectedAtMs) {}
 }

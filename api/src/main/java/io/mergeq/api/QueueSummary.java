@@ -1,6 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.queue.LandingPause;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,5 +35,6 @@ public record QueueSummary(
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,
         long eventCursor) {
-/** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
-public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {} }
+    /** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
+    public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}
+}

@@ -1,6 +1,5 @@
 package io.mergeq.api;
 
-import io.mergeq.core.queue.FailureReason;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,16 @@ public record VerdictDetail(
         @Nullable List<String> conflictCandidates,
         @Nullable String actor) {
     /** Why a change failed. */
-public enum Reason { BUILD_FAILED, PARENT_NOT_LANDED, BUILDS_LOST, MERGE_CONFLICT, EMPTY_DIFF, PUSH_REJECTED }
+    public enum Reason {
+        BUILD_FAILED,
+        PARENT_NOT_LANDED,
+        BUILDS_LOST,
+        MERGE_CONFLICT,
+        EMPTY_DIFF,
+        PUSH_REJECTED
+    }
 
-/** Returns {@code message}, followed by the changes that are involved in a conflict. */
+    /** Returns {@code message}, followed by the changes that are involved in a conflict. */
     public String describeOutcome() {
         if (conflictsWith != null) {
             return message + " (conflicts with " + conflictsWith + ")";

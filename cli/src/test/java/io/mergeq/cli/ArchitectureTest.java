@@ -33,7 +33,7 @@ class ArchitectureTest {
     private static final String CORE = "io.mergeq.core..";
     private static final String PLANNER = "io.mergeq.planner..";
     private static final String API_MAPPING = "io.mergeq.api.mapping";
-private static final JavaClasses CLASSES = new ClassFileImporter()
+    private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.mergeq.core", "io.mergeq.planner", "io.mergeq.api");
     private static final Class<?>[] GROUND_TRUTH_TYPES = {
@@ -80,11 +80,19 @@ private static final JavaClasses CLASSES = new ClassFileImporter()
     }
 
     @Test
-void apiUsesCoreOnlyInItsMappingPackage() {
- noClasses().that().resideInAPackage("io.mergeq.api..").and().resideOutsideOfPackage(API_MAPPING).should().dependOnClassesThat().resideInAnyPackage(CORE, API_MAPPING).check(CLASSES);
-}
+    void apiUsesCoreOnlyInItsMappingPackage() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.mergeq.api..")
+                .and()
+                .resideOutsideOfPackage(API_MAPPING)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(CORE, API_MAPPING)
+                .check(CLASSES);
+    }
 
-@Test
+    @Test
     void coreUsesNoIoClockThreadsOrRandomness() {
         classes()
                 .that()

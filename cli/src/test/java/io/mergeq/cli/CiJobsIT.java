@@ -1,16 +1,14 @@
 package io.mergeq.cli;
 
-import io.mergeq.api.BuildDetail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.LoopbackPorts;
-import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;

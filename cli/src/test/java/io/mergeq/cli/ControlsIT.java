@@ -9,7 +9,6 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.ProcessCluster;
-import io.mergeq.core.ledger.BuildResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,8 @@
 package io.mergeq.cli;
 
-import io.mergeq.api.BuildDetail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
@@ -16,7 +15,6 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.Timings;
-import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.net.URI;

@@ -16,7 +16,6 @@ import io.mergeq.config.WorkerCredential;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;

@@ -1,12 +1,10 @@
 package io.mergeq.coordinator;
 
-import io.mergeq.api.mapping.LogEventMapper;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiJson;
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;

@@ -1,7 +1,6 @@
 package io.mergeq.simulator;
 
 import io.mergeq.api.mapping.SimulationPayloads;
-
 import io.mergeq.api.simulation.SimulatedFarm;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.Command;
@@ -159,8 +158,8 @@ public final class Simulator {
         ChangeSpec spec = change.toChangeSpec();
         SimulationSpec simulation = workload.getSimulation(change);
         simulations.put(spec.id(), simulation);
-        Submission submission =
-                new Submission(spec, SimulationPayloads.toPayload(simulation), PRINCIPAL, String.valueOf(submittedCount++));
+        Submission submission = new Submission(
+                spec, SimulationPayloads.toPayload(simulation), PRINCIPAL, String.valueOf(submittedCount++));
         Rejection rejection = applyCommand(new Command.SubmitChange(submission)).rejection();
         if (rejection != null) {
             throw new IllegalArgumentException("change " + spec.id() + " is invalid: " + rejection.message());

@@ -1,9 +1,8 @@
 package io.mergeq.worker;
 
-import io.mergeq.api.mapping.SimulationPayloads;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
@@ -57,7 +56,8 @@ public final class SimulatedExecutor implements BuildExecutor {
         try {
             return BuildModel.computeBuild(
                     request,
-                    change -> specsByPayload.asMap().computeIfAbsent(change.payload(), SimulationPayloads::fromPayload));
+                    change ->
+                            specsByPayload.asMap().computeIfAbsent(change.payload(), SimulationPayloads::fromPayload));
         } catch (IllegalArgumentException e) {
             BuildReport report =
                     new BuildReport(BuildResult.LOST, List.of(), "cannot simulate the build: " + e.getMessage());

@@ -1,23 +1,20 @@
 package io.mergeq.api.events;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.List;
-import java.util.function.UnaryOperator;
-
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.simulation.FieldChecks;
-import io.mergeq.core.QueueEvent;
-import io.mergeq.core.queue.SequenceIndex;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One line of the event log. Its JSON form is flat: {@code time_s}, {@code type} and the fields of the event.
@@ -32,17 +29,31 @@ public record LogEntry(double timeS, LogEvent event) {
             .build();
 
     /** The fields that hold a change id or a list of them, in any type of event. */
-private static final List<String> CHANGE_ID_FIELDS = List.of("change", "head", "parent", "before", "conflicts_with", "conflict_candidates", "assumes_landed", "assumes_not_landed", "changes", "landed_changes");
+    private static final List<String> CHANGE_ID_FIELDS = List.of(
+            "change",
+            "head",
+            "parent",
+            "before",
+            "conflicts_with",
+            "conflict_candidates",
+            "assumes_landed",
+            "assumes_not_landed",
+            "changes",
+            "landed_changes");
 
-static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
- ObjectNode json = MAPPER.valueToTree(event);
- for (String field : CHANGE_ID_FIELDS) {
-  JsonNode value = json.path(field);
-  if (value.isTextual()) { json.put(field, mapper.apply(value.textValue())); }
-  else if (value.isArray()) { ArrayNode ids = json.putArray(field); value.forEach(id -> ids.add(mapper.apply(id.textValue()))); }
- }
- return MAPPER.convertValue(json, LogEvent.class);
-}
+    static LogEvent mapChangeIds(LogEvent event, UnaryOperator<String> mapper) {
+        ObjectNode json = MAPPER.valueToTree(event);
+        for (String field : CHANGE_ID_FIELDS) {
+            JsonNode value = json.path(field);
+            if (value.isTextual()) {
+                json.put(field, mapper.apply(value.textValue()));
+            } else if (value.isArray()) {
+                ArrayNode ids = json.putArray(field);
+                value.forEach(id -> ids.add(mapper.apply(id.textValue())));
+            }
+        }
+        return MAPPER.convertValue(json, LogEvent.class);
+    }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static LogEntry fromJson(ObjectNode json) throws JsonProcessingException {

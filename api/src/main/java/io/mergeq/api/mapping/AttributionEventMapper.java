@@ -1,7 +1,6 @@
 package io.mergeq.api.mapping;
 
 import io.mergeq.api.events.LogEvent;
-
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.AttributionEventVisitor;
 import io.mergeq.core.ledger.BuildId;

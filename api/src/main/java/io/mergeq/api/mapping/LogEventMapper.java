@@ -1,9 +1,8 @@
 package io.mergeq.api.mapping;
 
+import io.mergeq.api.ApiJson;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-
-import io.mergeq.api.ApiJson;
 import io.mergeq.core.AttributionEvent;
 import io.mergeq.core.Command;
 import io.mergeq.core.MainlineEvent;
@@ -21,7 +20,6 @@ import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates log events from the state machine's events. */
@@ -156,8 +154,6 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
     public void visit(MainlineEvent mainline) {
         result = MainlineEventMapper.mapEvent(mainline);
     }
-
-    
 
     private static LogEvent mapVerdict(String change, Verdict verdict) {
         if (verdict instanceof Verdict.Landed landed) {

@@ -1,8 +1,7 @@
 package io.mergeq.api.mapping;
 
-import io.mergeq.api.events.LogEvent;
-
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.MainlineEventVisitor;
 import io.mergeq.core.mainline.LandingIntent;
@@ -10,7 +9,6 @@ import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The part of {@link LogEventMapper} for the events of a queue with a repository. */
@@ -77,6 +75,4 @@ final class MainlineEventMapper implements MainlineEventVisitor {
     public void visit(MainlineEvent.ChangeReleased released) {
         result = new LogEvent.ChangeReleased(released.change().value(), released.targets());
     }
-
-    
 }

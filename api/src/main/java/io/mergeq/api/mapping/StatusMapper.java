@@ -2,6 +2,8 @@ package io.mergeq.api.mapping;
 
 import io.mergeq.api.FaultStatus;
 import io.mergeq.api.MainlineStatus;
+import io.mergeq.api.MainlineStatus.Breakage;
+import io.mergeq.api.MainlineStatus.Health;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.core.MainlineView;
 import io.mergeq.core.attribution.Fault;
@@ -13,19 +15,24 @@ import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.core.queue.LandingPause;
 import org.jspecify.annotations.Nullable;
 
-import io.mergeq.api.MainlineStatus.Health;
-import io.mergeq.api.MainlineStatus.Breakage;
-
 /** Converts the queue's state to parts of response bodies. */
 public final class StatusMapper {
-private StatusMapper() {}
+    private StatusMapper() {}
 
-/** Returns the constant of the API's {@code type} that has the name of {@code value}. */
-public static <E extends Enum<E>> E convertEnum(Enum<?> value, Class<E> type) { return Enum.valueOf(type, value.name()); }
+    /** Returns the constant of the API's {@code type} that has the name of {@code value}. */
+    public static <E extends Enum<E>> E convertEnum(Enum<?> value, Class<E> type) {
+        return Enum.valueOf(type, value.name());
+    }
 
-public static <E extends Enum<E>> @Nullable E convertNullableEnum(@Nullable Enum<?> value, Class<E> type) { return value == null ? null : convertEnum(value, type); }
+    public static <E extends Enum<E>> @Nullable E convertNullableEnum(@Nullable Enum<?> value, Class<E> type) {
+        return value == null ? null : convertEnum(value, type);
+    }
 
-public static QueueSummary.@Nullable Pause fromPause(@Nullable LandingPause pause) { return pause == null ? null : new QueueSummary.Pause(pause.actor(), pause.reason(), pause.pausedAtMs(), pause.allowUrgent()); }
+    public static QueueSummary.@Nullable Pause fromPause(@Nullable LandingPause pause) {
+        return pause == null
+                ? null
+                : new QueueSummary.Pause(pause.actor(), pause.reason(), pause.pausedAtMs(), pause.allowUrgent());
+    }
 
     public static @Nullable FaultStatus fromQuarantine(@Nullable Fault fault) {
         return fault == null
@@ -39,7 +46,7 @@ public static QueueSummary.@Nullable Pause fromPause(@Nullable LandingPause paus
                 : new FaultStatus(outage.sinceMs(), outage.build().toString());
     }
 
-/** Returns the status of {@code mainline}, or null for a queue without a repository whose mainline is not broken. */
+    /** Returns the status of {@code mainline}, or null for a queue without a repository whose mainline is not broken. */
     public static @Nullable MainlineStatus fromMainline(MainlineView mainline) {
         if (mainline.getMode() == QueueMode.SIMULATED
                 && mainline.getBreakage() == null
@@ -48,7 +55,7 @@ public static QueueSummary.@Nullable Pause fromPause(@Nullable LandingPause paus
         }
         MainlineBreakage breakage = mainline.getBreakage();
         MainlineRewrite rewrite = mainline.getLastRewrite();
-LandingIntent intent = mainline.getIntent();
+        LandingIntent intent = mainline.getIntent();
         Health unbrokenHealth = mainline.isVerified() ? Health.HEALTHY : Health.UNVERIFIED;
         return new MainlineStatus(
                 mainline.getCommit(),
@@ -58,7 +65,9 @@ LandingIntent intent = mainline.getIntent();
                 breakage == null
                         ? null
                         : new Breakage(breakage.commit(), breakage.build().toString(), breakage.targets()),
-                rewrite == null ? null : new MainlineStatus.Rewrite(rewrite.oldCommit(), rewrite.commit(), rewrite.detectedAtMs()),
+                rewrite == null
+                        ? null
+                        : new MainlineStatus.Rewrite(rewrite.oldCommit(), rewrite.commit(), rewrite.detectedAtMs()),
                 mainline.getRemoteError());
     }
 }

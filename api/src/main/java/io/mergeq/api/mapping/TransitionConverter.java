@@ -1,7 +1,6 @@
 package io.mergeq.api.mapping;
 
 import io.mergeq.api.events.LogEntry;
-
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;

@@ -1,9 +1,8 @@
 package io.mergeq.api.openapi;
 
-import com.github.victools.jsonschema.generator.SchemaBuilder;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.victools.jsonschema.generator.SchemaBuilder;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiJson;
 import java.util.regex.Pattern;
@@ -12,7 +11,7 @@ import java.util.regex.Pattern;
 public final class OpenApiDocument {
     private static final Pattern PATH_PARAMETER = Pattern.compile("\\{(\\w+)}");
     private static final String SECURITY_SCHEME = "userToken";
-private static final String SCHEMA_PATH = "components/schemas";
+    private static final String SCHEMA_PATH = "components/schemas";
 
     private OpenApiDocument() {}
 
@@ -27,7 +26,7 @@ private static final String SCHEMA_PATH = "components/schemas";
                 .put("type", "http")
                 .put("scheme", "bearer");
         SchemaBuilder requests = Schemas.createBuilder(true);
-SchemaBuilder responses = Schemas.createBuilder(false);
+        SchemaBuilder responses = Schemas.createBuilder(false);
         for (Operation operation : Operations.ALL) {
             ObjectNode node = paths.withObjectProperty(operation.path())
                     .putObject(operation.method())
@@ -37,9 +36,9 @@ SchemaBuilder responses = Schemas.createBuilder(false);
             describeResponses(operation, node.putObject("responses"), responses);
         }
         ObjectNode schemas = components.putObject("schemas");
-schemas.setAll(responses.collectDefinitions(SCHEMA_PATH));
-schemas.setAll(requests.collectDefinitions(SCHEMA_PATH));
-return document;
+        schemas.setAll(responses.collectDefinitions(SCHEMA_PATH));
+        schemas.setAll(requests.collectDefinitions(SCHEMA_PATH));
+        return document;
     }
 
     private static void describeRequest(Operation operation, ObjectNode node, SchemaBuilder schemas) {

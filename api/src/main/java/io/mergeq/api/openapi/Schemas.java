@@ -15,7 +15,6 @@ import com.github.victools.jsonschema.generator.SchemaGeneratorConfigBuilder;
 import com.github.victools.jsonschema.generator.SchemaVersion;
 import com.github.victools.jsonschema.generator.impl.module.EnumModule;
 import io.mergeq.api.ApiJson;
-import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.api.simulation.SimulationEnvironment;
@@ -35,21 +34,25 @@ final class Schemas {
     /** In a request, a primitive component is optional. */
     static SchemaBuilder createBuilder(boolean describesRequests) {
         var config = new SchemaGeneratorConfigBuilder(SchemaVersion.DRAFT_2020_12, OptionPreset.PLAIN_JSON)
-                .with(Option.DEFINITIONS_FOR_ALL_OBJECTS, Option.EXTRA_OPEN_API_FORMAT_VALUES, Option.MAP_VALUES_AS_ADDITIONAL_PROPERTIES)
+                .with(
+                        Option.DEFINITIONS_FOR_ALL_OBJECTS,
+                        Option.EXTRA_OPEN_API_FORMAT_VALUES,
+                        Option.MAP_VALUES_AS_ADDITIONAL_PROPERTIES)
                 .with(new EnumModule(ApiJson::formatEnum));
         config.forFields()
                 .withPropertyNameOverrideResolver(field -> SnakeCaseStrategy.INSTANCE.translate(field.getName()))
                 .withRequiredCheck(field -> isRequired(field, describesRequests));
         config.forTypesInGeneral()
-                
-                .withDefinitionNamingStrategy((key, context) -> key.getType().getErasedType().getName().replaceAll(".*\\.|\\$", ""))
+                .withDefinitionNamingStrategy((key, context) ->
+                        key.getType().getErasedType().getName().replaceAll(".*\\.|\\$", ""))
                 .withCustomDefinitionProvider(Schemas::defineLogEntry)
                 .withTypeAttributeOverride((schema, scope, context) -> addEventFields(schema, scope.getType()));
         return new SchemaGenerator(config.build()).buildMultipleSchemaDefinitions();
     }
 
     private static boolean isRequired(FieldScope field, boolean describesRequests) {
-        Set<String> requiredNames = REQUIRED_COMPONENTS.get(field.getDeclaringType().getErasedType());
+        Set<String> requiredNames =
+                REQUIRED_COMPONENTS.get(field.getDeclaringType().getErasedType());
         if (requiredNames != null) {
             return requiredNames.contains(field.getDeclaredName());
         }
@@ -65,7 +68,9 @@ final class Schemas {
         ObjectNode schema = ApiJson.MAPPER.createObjectNode();
         for (Class<?> eventType : LogEvent.class.getPermittedSubclasses()) {
             if (eventType != LogEvent.Unknown.class) {
-                schema.withArrayProperty("oneOf").add(context.createDefinitionReference(context.getTypeContext().resolve(eventType)));
+                schema.withArrayProperty("oneOf")
+                        .add(context.createDefinitionReference(
+                                context.getTypeContext().resolve(eventType)));
             }
         }
         return new CustomDefinition(schema);
@@ -76,7 +81,14 @@ final class Schemas {
         if (type.isInstanceOf(LogEvent.class)) {
             ObjectNode properties = schema.withObjectProperty("properties");
             properties.putObject("time_s").put("type", "number").put("format", "double");
-            properties.putObject("type").put("type", "string").put("const", type.getErasedType().getAnnotation(JsonTypeName.class).value());
+            properties
+                    .putObject("type")
+                    .put("type", "string")
+                    .put(
+                            "const",
+                            type.getErasedType()
+                                    .getAnnotation(JsonTypeName.class)
+                                    .value());
             schema.withArrayProperty("required").add("time_s").add("type");
         }
     }

@@ -3,17 +3,11 @@ package io.mergeq.api.simulation;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
-import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Payload;
-import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +28,6 @@ public record SimulationSpec(
         double durationVariation,
         double minFlakeFraction,
         SimulationEnvironment environment) {
-    
 
     public SimulationSpec {
         FieldChecks.requireSeconds("duration_s", durationS);

@@ -1,11 +1,10 @@
 package io.mergeq.api.events;
 
-import io.mergeq.api.mapping.LogEventMapper;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.core.Command;
 import io.mergeq.core.MainlineEvent;
 import io.mergeq.core.QueueEvent;
@@ -108,8 +107,8 @@ class LogEntryTest {
 
     @Test
     void writesFlatJson() throws IOException {
-        assertThat(MAPPER.writeValueAsString(
-                        LogEventMapper.toLogEntry(1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
+        assertThat(MAPPER.writeValueAsString(LogEventMapper.toLogEntry(
+                        1_800_000_000_500L, new QueueEvent.BuildFunded(BUILD), SEQUENCE_INDEX)))
                 .isEqualTo("""
                 {"time_s":1800000000.500,"type":"build_funded","build":"b3","head":"old-b","kind":"hedge",\
                 "assumes_landed":["old-a"],"assumes_not_landed":[],"session":"s","worker":"w"}""");

@@ -1,5 +1,7 @@
 package io.mergeq.api.mapping;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.Hold;
 import io.mergeq.api.VerdictDetail;
@@ -11,18 +13,19 @@ import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.FailureReason;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class StatusMapperTest {
-@Test
-void apiEnumsHaveTheConstantsOfTheCore() {
-assertSameNames(BuildKind.values(), BuildDetail.Kind.values());
-assertSameNames(BuildState.values(), BuildDetail.State.values());
-assertSameNames(BuildResult.values(), BuildDetail.Result.values());
-assertSameNames(CancelReason.values(), BuildDetail.Cancellation.values());
-assertSameNames(FailureReason.values(), VerdictDetail.Reason.values());
-assertSameNames(HoldReason.values(), Hold.values());
-}
+    @Test
+    void apiEnumsHaveTheConstantsOfTheCore() {
+        assertSameNames(BuildKind.values(), BuildDetail.Kind.values());
+        assertSameNames(BuildState.values(), BuildDetail.State.values());
+        assertSameNames(BuildResult.values(), BuildDetail.Result.values());
+        assertSameNames(CancelReason.values(), BuildDetail.Cancellation.values());
+        assertSameNames(FailureReason.values(), VerdictDetail.Reason.values());
+        assertSameNames(HoldReason.values(), Hold.values());
+    }
 
-private static void assertSameNames(Enum<?>[] expected, Enum<?>[] actual) { assertThat(Arrays.toString(actual)).isEqualTo(Arrays.toString(expected)); }
+    private static void assertSameNames(Enum<?>[] expected, Enum<?>[] actual) {
+        assertThat(Arrays.toString(actual)).isEqualTo(Arrays.toString(expected));
+    }
 }

@@ -6,8 +6,6 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.TerminalText;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.BuildState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;

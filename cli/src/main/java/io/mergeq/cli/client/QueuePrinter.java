@@ -7,8 +7,6 @@ import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.cli.TerminalText;
-import io.mergeq.core.mainline.MainlineRewrite;
-import io.mergeq.core.queue.LandingPause;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.stream.Collectors;

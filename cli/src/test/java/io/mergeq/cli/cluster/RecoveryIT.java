@@ -17,7 +17,6 @@ import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Timings;
-import io.mergeq.core.ledger.BuildResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -83,8 +83,8 @@ class WebPageIT {
                 .containsPattern("blocker +<b>target +running");
 
         // Otherwise the urgent change would overtake its blocker and land.
-client.getControls().setChangeUrgent("blocker", true);
-browser.applyAction("Mark urgent", null);
+        client.getControls().setChangeUrgent("blocker", true);
+        browser.applyAction("Mark urgent", null);
         browser.waitForCount(".badge.urgent", 1);
         browser.applyAction("Cancel change", null);
         browser.waitForText(".banner", "Cancelled");

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.mapping.LogEventMapper;
-
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ControlEndpoint;
@@ -11,7 +9,7 @@ import io.mergeq.api.ControlEndpoint.UrgencyRequest;
 import io.mergeq.api.ControlPage;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.QueueSummary;
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
@@ -82,7 +80,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     private ControlPage listControls(ApiCall call) {
         call.checkParameters("cursor", "limit");
         int limit = call.getPageSize(DEFAULT_PAGE_SIZE, ApiLimits.MAX_CHANGE_PAGE_SIZE);
-        
+
         Page<LoggedEvent> page = service.getHistory().listControlEvents(call.findLongParameter("cursor"), limit);
         return new ControlPage(
                 page.items().stream()

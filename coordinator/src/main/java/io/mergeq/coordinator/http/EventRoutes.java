@@ -1,13 +1,12 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.mapping.LogEventMapper;
-
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;

@@ -1,11 +1,8 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.mapping.StatusMapper;
-
 import io.mergeq.api.ClusterStatus;
-import io.mergeq.api.FaultStatus;
-import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;

@@ -112,12 +112,14 @@ final class ReadExecutor implements AutoCloseable {
     }
 
     /** Javalin sends the response on the thread that completes the future. */
-private CompletableFuture<Void> writeBody(Context context, Object body) {
- byte[] json = Responses.encodeJson(body);
- return CompletableFuture.runAsync(() -> Responses.writeEncodedJson(context, json), json.length > MAX_SMALL_RESPONSE_BYTES ? largeResponseThreads : MoreExecutors.directExecutor());
-}
+    private CompletableFuture<Void> writeBody(Context context, Object body) {
+        byte[] json = Responses.encodeJson(body);
+        return CompletableFuture.runAsync(
+                () -> Responses.writeEncodedJson(context, json),
+                json.length > MAX_SMALL_RESPONSE_BYTES ? largeResponseThreads : MoreExecutors.directExecutor());
+    }
 
-private CompletableFuture<Object> resolveBody(Object result) {
+    private CompletableFuture<Object> resolveBody(Object result) {
         if (result instanceof LongPoll poll) {
             return longPolls
                     .runWithPermit(poll.trigger())

@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.mapping.SimulationPayloads;
-
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.mergeq.api.ApiException;
@@ -11,6 +9,7 @@ import io.mergeq.api.BatchSubmitResponse;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
+import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;

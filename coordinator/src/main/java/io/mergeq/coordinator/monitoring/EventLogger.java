@@ -1,9 +1,7 @@
 package io.mergeq.coordinator.monitoring;
 
-import io.mergeq.api.mapping.LogEventMapper;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.QueueEvent;
 import io.mergeq.core.ledger.BuildResult;

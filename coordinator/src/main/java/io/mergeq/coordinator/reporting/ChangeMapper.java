@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.api.Hold;
-
 import static io.mergeq.api.mapping.StatusMapper.convertEnum;
 import static io.mergeq.api.mapping.StatusMapper.convertNullableEnum;
 
@@ -10,6 +8,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.Hold;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.PendingChange;
@@ -146,7 +145,8 @@ public record ChangeMapper(int maxListLength) {
         BuildCompletion completion = build.completion();
         return new BuildDetail(
                 spec.id().toString(),
-                convertEnum(spec.kind(), BuildDetail.Kind.class), convertEnum(state, BuildDetail.State.class),
+                convertEnum(spec.kind(), BuildDetail.Kind.class),
+                convertEnum(state, BuildDetail.State.class),
                 spec.assumesLanded().size(),
                 formatIds(spec.assumesLanded().listFirstIds(index, maxListLength)),
                 spec.assumesNotLanded().size(),

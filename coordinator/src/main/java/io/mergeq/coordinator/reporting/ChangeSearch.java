@@ -1,7 +1,5 @@
 package io.mergeq.coordinator.reporting;
 
-import java.util.regex.Matcher;
-
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -25,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -176,9 +174,17 @@ public final class ChangeSearch {
             return (target == null
                             || listTargets(entry).contains(target)
                             || entry.targets().contains(ChangeSpec.ALL_TARGETS))
-                    && (containsText(entry.texts()) || containsText(listTargets(entry))); }
+                    && (containsText(entry.texts()) || containsText(listTargets(entry)));
+        }
 
-private boolean containsText(List<String> values) { for (String value : values) { if (textMatcher.reset(value).find()) { return true; } } return false; }
+        private boolean containsText(List<String> values) {
+            for (String value : values) {
+                if (textMatcher.reset(value).find()) {
+                    return true;
+                }
+            }
+            return false;
+        }
 
         private List<String> listTargets(SearchEntry entry) {
             return entry.hasMoreTargets() ? readOutcome(entry.id()).spec().targets() : entry.targets();

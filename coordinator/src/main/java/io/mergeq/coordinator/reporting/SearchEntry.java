@@ -1,9 +1,8 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.api.mapping.StatusMapper;
-
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;

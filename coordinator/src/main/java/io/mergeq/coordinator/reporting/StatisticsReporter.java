@@ -1,10 +1,9 @@
 package io.mergeq.coordinator.reporting;
 
 import io.mergeq.api.BuildDetail;
-import io.mergeq.api.mapping.StatusMapper;
-
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.BudgetUse;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;
@@ -50,7 +49,8 @@ public record StatisticsReporter(QueueService service, RecentOutcomes outcomes) 
                 .filter(build -> build.spec().kind() == kind)
                 .map(BuildRecord::state)
                 .toList();
-        return new BudgetUse(StatusMapper.convertEnum(kind, BuildDetail.Kind.class),
+        return new BudgetUse(
+                StatusMapper.convertEnum(kind, BuildDetail.Kind.class),
                 Collections.frequency(states, BuildState.RUNNING),
                 Collections.frequency(states, BuildState.CANCELLING),
                 digests.stream()

@@ -1,11 +1,10 @@
 package io.mergeq.coordinator.reporting;
 
-import io.mergeq.api.Hold;
-import io.mergeq.api.mapping.StatusMapper;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.ChangeExplanation.WaitReason;
+import io.mergeq.api.Hold;
+import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.core.Build;
 import io.mergeq.core.PendingChange;

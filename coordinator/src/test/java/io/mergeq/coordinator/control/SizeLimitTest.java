@@ -1,11 +1,10 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.api.mapping.SimulationPayloads;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.Command;

@@ -1,9 +1,8 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.api.mapping.SimulationPayloads;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.QueueService;
@@ -83,8 +82,8 @@ final class VirtualCluster {
 
     static Command createSubmission(String id, String target, double durationS) {
         ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(target), 1, null);
-        return new Command.SubmitChange(
-                new Submission(spec, SimulationPayloads.toPayload(SimulationSpec.of(durationS, 0, List.of())), "author", target));
+        return new Command.SubmitChange(new Submission(
+                spec, SimulationPayloads.toPayload(SimulationSpec.of(durationS, 0, List.of())), "author", target));
     }
 
     void submitChange(String id, String target, double durationS) {

@@ -1,10 +1,9 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.api.BuildDetail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeSearchPage;
 import io.mergeq.api.ChangeSummary;

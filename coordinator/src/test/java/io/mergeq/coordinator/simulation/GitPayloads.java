@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
 import io.mergeq.api.mapping.SimulationPayloads;
-
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
@@ -12,8 +11,7 @@ import java.util.List;
 /** Carries a simulated build in the subject of a git change, so that the lander and the simulated executor both accept it. */
 final class GitPayloads {
     private static final String COMMIT_ID = "0".repeat(40);
-    private static final Payload PASSING_BUILD =
-            SimulationPayloads.toPayload(SimulationSpec.of(5, 0, List.of()));
+    private static final Payload PASSING_BUILD = SimulationPayloads.toPayload(SimulationSpec.of(5, 0, List.of()));
 
     private GitPayloads() {}
 

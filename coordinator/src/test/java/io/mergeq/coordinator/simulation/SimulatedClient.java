@@ -1,7 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
 import io.mergeq.api.mapping.SimulationPayloads;
-
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
@@ -39,8 +38,9 @@ final class SimulatedClient {
 
     void submitChange(ChangeId id, List<String> targets, @Nullable ChangeId parent, SimulationSpec simulation) {
         ChangeSpec spec = new ChangeSpec(id, "author", "", targets, 10, parent);
-        Payload payload =
-                cluster.remote == null ? SimulationPayloads.toPayload(simulation) : GitPayloads.wrapPayload(SimulationPayloads.toPayload(simulation));
+        Payload payload = cluster.remote == null
+                ? SimulationPayloads.toPayload(simulation)
+                : GitPayloads.wrapPayload(SimulationPayloads.toPayload(simulation));
         executeCommand(new Command.SubmitChange(new Submission(spec, payload, "author", id.value())));
     }
 

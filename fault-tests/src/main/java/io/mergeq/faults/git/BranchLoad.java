@@ -9,7 +9,6 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.Polling;
-import io.mergeq.core.ledger.BuildState;
 import io.mergeq.verification.cluster.CheckResult;
 import io.mergeq.verification.cluster.EventSource;
 import java.time.Duration;

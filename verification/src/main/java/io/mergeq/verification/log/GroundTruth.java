@@ -1,7 +1,6 @@
 package io.mergeq.verification.log;
 
 import io.mergeq.api.mapping.SimulationPayloads;
-
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRequest;

@@ -1,9 +1,8 @@
 package io.mergeq.worker.simulated;
 
-import io.mergeq.api.mapping.SimulationPayloads;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.api.simulation.SimulatedFarm;
@@ -54,7 +53,8 @@ class BuildModelTest {
         SimulationSpec head = SimulationSpec.of(100, 0, List.of(new Defect("t1", with, without, 1)))
                 .withIdPrefix("c");
 
-        assertThat(SimulationPayloads.toPayload(head).references()).containsExactly(new ChangeId("c" + (with == null ? without : with)));
+        assertThat(SimulationPayloads.toPayload(head).references())
+                .containsExactly(new ChangeId("c" + (with == null ? without : with)));
         assertThat(computeBuild(0, Set.of(new ChangeId("cLanded")), PASSING, head)
                         .report()
                         .result())
@@ -119,7 +119,8 @@ class BuildModelTest {
                 .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm))
                 .withSpeedup(10)
                 .withOrigin(originMs);
-        List<BuildRequest.TreeChange> tree = List.of(new BuildRequest.TreeChange(new ChangeId("c"), SimulationPayloads.toPayload(spec)));
+        List<BuildRequest.TreeChange> tree =
+                List.of(new BuildRequest.TreeChange(new ChangeId("c"), SimulationPayloads.toPayload(spec)));
 
         SimulatedBuild build = BuildModel.computeBuild(
                 new BuildRequest(
@@ -151,7 +152,8 @@ class BuildModelTest {
     /** Builds targets t1 to t3 on a tree of the changes c0, c1 and so on, the last of which is the head. */
     private static SimulatedBuild computeBuild(int ordinal, Set<ChangeId> landed, SimulationSpec... specs) {
         List<BuildRequest.TreeChange> tree = IntStream.range(0, specs.length)
-                .mapToObj(index -> new BuildRequest.TreeChange(new ChangeId("c" + index), SimulationPayloads.toPayload(specs[index])))
+                .mapToObj(index -> new BuildRequest.TreeChange(
+                        new ChangeId("c" + index), SimulationPayloads.toPayload(specs[index])))
                 .toList();
         return BuildModel.computeBuild(
                 new BuildRequest(
