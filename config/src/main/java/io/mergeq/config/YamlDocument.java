@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
 /** An ordered YAML mapping to write. Paths below the file's directory are written relative to it, so that it can be moved. */
@@ -25,7 +26,10 @@ final class YamlDocument {
 
     void writeFile(Path file) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("").normalize();
-        PrivateFiles.replaceFile(file, new Yaml().dumpAsMap(convertValue(this, directory)));
+        DumperOptions options = new DumperOptions();
+        // With an alias, an edit of one field would change another.
+        options.setDereferenceAliases(true);
+        PrivateFiles.replaceFile(file, new Yaml(options).dumpAsMap(convertValue(this, directory)));
     }
 
     static Object convertValue(Object value, Path directory) {

@@ -77,6 +77,16 @@ class ConfigFileTest {
     }
 
     @Test
+    void writesEqualValuesWithoutAliases() throws IOException {
+        new YamlDocument()
+                .putField("first", List.of())
+                .putField("second", List.of())
+                .writeFile(file);
+
+        assertThat(file).hasContent("first: []\nsecond: []");
+    }
+
+    @Test
     void capsMaxRequestBytesAtTheEntrySize() throws IOException {
         Files.writeString(
                 file, Files.readString(file).replace("max_request_bytes: 4194304", "max_request_bytes: 999999999"));
