@@ -22,7 +22,7 @@ from submission import TARGET_COUNT, create_branches, send_request
 
 SUBMISSION_GOAL_MS = 1000
 PUSH_GOAL_MS = 3000
-BUDGET = 24
+BUDGET = 16
 BRANCH_LEAD_TIME_S = 2
 SAMPLE_COUNT = 10
 
