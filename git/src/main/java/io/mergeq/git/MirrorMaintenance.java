@@ -1,5 +1,6 @@
 package io.mergeq.git;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,9 @@ final class MirrorMaintenance {
     private static final Duration COLLECTION_INTERVAL = Duration.ofDays(1);
     private static final Duration RETENTION = Duration.ofDays(3);
     private static final Duration TIMEOUT = Duration.ofHours(4);
+
+    private static final int MAX_LOOSE_KIB = 16 << 10;
+    private static final int MAX_PACK_COUNT = 50;
 
     private final Git git;
     private final MirrorFiles files;
@@ -47,7 +52,9 @@ final class MirrorMaintenance {
             run = CompletableFuture.runAsync(
                     () -> {
                         try {
-                            runMaintenance(Instant.now());
+                            if (needsRepack()) {
+                                runMaintenance(Instant.now());
+                            }
                         } catch (IOException e) {
                             LOGGER.warn(
                                     "The maintenance of the git mirror failed and will be repeated: {}",
@@ -56,6 +63,15 @@ final class MirrorMaintenance {
                     },
                     GitProcess.THREADS);
         }
+    }
+
+    private boolean needsRepack() throws GitException {
+        Map<String, String> counts = Splitter.on('\n')
+                .omitEmptyStrings()
+                .withKeyValueSeparator(": ")
+                .split(git.runCommand("count-objects", "--verbose").output());
+        return Long.parseLong(counts.getOrDefault("size", "0")) > MAX_LOOSE_KIB
+                || Long.parseLong(counts.getOrDefault("packs", "0")) > MAX_PACK_COUNT;
     }
 
     void runMaintenance(Instant now) throws IOException {

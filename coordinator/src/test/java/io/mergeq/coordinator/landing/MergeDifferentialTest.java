@@ -179,9 +179,13 @@ class MergeDifferentialTest {
         Optional<String> expectedTree = mergeInClone(branch, mainline);
         Verdict verdict = queue.getVerdict(branch);
         if (verdict instanceof Verdict.Landed landed) {
-            assertThat(expectedTree)
-                    .as("the tree of %s", branch)
-                    .contains(remote.resolveRevision(landed.commit() + "^{tree}"));
+            String tree = remote.resolveRevision(landed.commit() + "^{tree}");
+            // With merge=union, a conflict with the squashed parent duplicates lines. A rebase of all commits does not.
+            if (stackedBranches.contains(branch) && !expectedTree.equals(Optional.of(tree))) {
+                expectedTree = applyInClone(
+                        mainline, "cherry-pick", "--no-commit", mainline + ".." + remote.resolveRevision(branch));
+            }
+            assertThat(expectedTree).as("the tree of %s", branch).contains(tree);
             assertThat(hasDefect(landed.commit()))
                     .as("%s landed a defect", branch)
                     .isFalse();
