@@ -55,6 +55,7 @@ def list_runs(arguments: argparse.Namespace, scenario: str, output_directory: Pa
             base_port=arguments.base_port and arguments.base_port + index * PORTS_PER_CLUSTER,
         )
         for index, mode in enumerate([arguments.mode] if arguments.mode else MODES)
+        if scenario in create_scenarios(mode)
     ]
 
 
@@ -63,12 +64,13 @@ def main(command_line: list[str]) -> Outcome:
     if arguments.check:
         return print_report(read_record(arguments.check))
     output_directory = Path(tempfile.mkdtemp(prefix="mergeq-audit-"))
+    output_directory.chmod(0o711)  # Under root, Gitea runs as another user.
     print(f"Seed {arguments.seed}; records and node logs are in {output_directory}", flush=True)
     outcomes = {}
     for scenario in dict.fromkeys(arguments.scenario or SCENARIOS):
         runs = list_runs(arguments, scenario, output_directory)
         # A garbage collection of a large record stops every client, and would count as a delay of the cluster.
-        with ProcessPoolExecutor(len(runs), initializer=gc.disable) as executor:
+        with ProcessPoolExecutor(len(MODES), initializer=gc.disable) as executor:
             for path in executor.map(run_scenario, runs):
                 outcomes[path.parent.name] = print_report(read_record(path))
                 sys.stdout.flush()

@@ -8,6 +8,7 @@ from typing import Any
 
 Json = dict[str, Any]
 CONTROL_OPERATIONS = ("budget", "drain", "undrain", "pause", "resume")
+FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
 CONTROL_TYPES = ("budget_changed", "worker_drain_changed", "landing_paused", "landing_resumed")
 
 
@@ -34,6 +35,25 @@ class Record:
     minority_outages: list[Json] = field(default_factory=list)
     # node, start and end of each interval that begins after that node's upgrade and ends before the next upgrade.
     upgrade_stages: list[Json] = field(default_factory=list)
+    # The time at which each node's previous version had stopped, by name.
+    upgrade_times: dict[str, float] = field(default_factory=dict)
+    # node, cause ("removed" or "downgraded") and exit_status (None if it kept running) of each node that must exit.
+    required_exits: list[Json] = field(default_factory=list)
+    # node, disk, time and is_ready of each restart beside a dead coordinator.
+    restarts: list[Json] = field(default_factory=list)
+    # The expected_voters and the actual voters after each demotion, promotion or change of the coordinators.
+    memberships: list[Json] = field(default_factory=list)
+    # The time from which each worker name had no valid token.
+    revocation_times: dict[str, float] = field(default_factory=dict)
+    # name, ticket, url, is_interrupted and exit_status of each `mergeq job`, and the launcher's max_jobs.
+    jobs: list[Json] = field(default_factory=list)
+    max_jobs: int = 0
+    # number, kind, the approved commit that may land (or None), and the final is_merged, has_label and comments.
+    pull_requests: list[Json] = field(default_factory=list)
+    # GET /v1/queue after the run.
+    final_queue: Json = field(default_factory=dict)
+    # The lines that the nodes logged at level ERROR.
+    logged_errors: list[str] = field(default_factory=list)
     # start, end and exit_status of each `mergeq backup`.
     backups: list[Json] = field(default_factory=list)
     # The restore of the last backup: stop_time of the old coordinators, the command's report, the old epoch's
@@ -49,13 +69,13 @@ class Record:
     event_logs: list[list[Json]] = field(default_factory=list)
     # cursor, event and time of each event received during the run, by transport.
     deliveries: dict[str, list[Json]] = field(default_factory=dict)
-    # Activity log lines, by worker.
+    # Activity log lines, by worker or job.
     activity: dict[str, list[Json]] = field(default_factory=dict)
     # GET /v1/changes/{id} after the run, for every listed change.
     changes: dict[str, Json] = field(default_factory=dict)
     # The paths that a branch commit adds (files) and that its branch ancestors add (inherited_files), by commit id.
     branch_commits: dict[str, Json] = field(default_factory=dict)
-    # What the build command recorded: build, change, files, has_token, start, end, exit_status.
+    # What the build command recorded: build, change, files, has_token, exposures, start, end, exit_status.
     executions: list[Json] = field(default_factory=list)
     # The remote's mainline, oldest first: commit, parents, change, files.
     mainline: list[Json] = field(default_factory=list)
@@ -64,6 +84,12 @@ class Record:
     # The refs that were ever pushed under refs/mergeq/changes/, by commit id, and those that exist after the run.
     pins: dict[str, list[str]] = field(default_factory=dict)
     remaining_pins: list[str] = field(default_factory=list)
+
+
+def has_incident(queue: Json) -> bool:
+    """Takes a response of GET /v1/queue."""
+    is_broken = queue.get("mainline", {}).get("health") == "broken"
+    return is_broken or "outage" in queue or bool(queue.get("quarantined_worker_count"))
 
 
 def write_record(record: Record, path: Path) -> None:

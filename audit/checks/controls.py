@@ -6,6 +6,8 @@ from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
 from audit.record import CONTROL_OPERATIONS, CONTROL_TYPES, Json
 
+EXPECTED_CODES = {"repeated_control": None, "stale_control": "stale_control", "unversioned_control": "invalid_request"}
+
 
 def get_control(event: Json) -> tuple[str, str]:
     """Returns the operation and the subject of the request that causes the event."""
@@ -18,22 +20,21 @@ def get_control(event: Json) -> tuple[str, str]:
 
 def check_control_order(history: History) -> Cases:
     requests = history.select_requests(*CONTROL_OPERATIONS)
-    events = history.select_events(*CONTROL_TYPES)
+    events = [event for event in history.select_events(*CONTROL_TYPES) if event is not history.restore_pause]
     acknowledged = [(request["operation"], request["subject"]) for request in requests if request["status"] == 200]
     for expected, actual in zip_longest(acknowledged, map(get_control, events)):
         yield Promise.CONTROL_ONCE, expected == actual, f"acknowledged {expected}, applied {actual}"
 
 
 def check_control_effects(history: History) -> Cases:
-    landing_type = "landing_begun" if history.record.mode == "git" else "change_landed"
     # By the type that starts an interval: the promise, the type that it forbids, and the type that ends it.
     rules = {
-        "landing_paused": (Promise.PAUSE, landing_type, "landing_resumed"),
+        "landing_paused": (Promise.PAUSE, history.landing_type, "landing_resumed"),
         "worker_drain_changed": (Promise.DRAIN, "build_funded", "worker_drain_changed"),
         "change_held": (Promise.HOLD, "build_funded", "change_released"),
     }
     for start in history.select_events(*rules):
-        if start.get("drained") is False:
+        if start.get("drained") is False or start.get("allow_urgent"):
             continue
         promise, forbidden_type, end_type = rules[start["type"]]
         subject = start.get("worker") or start.get("change")
@@ -47,4 +48,12 @@ def check_control_effects(history: History) -> Cases:
         yield promise, next_event is None or next_event["type"] == end_type, (start, next_event)
 
 
-CHECKS = [check_control_order, check_control_effects]
+def check_control_versions(history: History) -> Cases:
+    """check_control_order requires that none of these requests has an effect."""
+    for request in history.select_requests(*EXPECTED_CODES):
+        if 0 < request["status"] < 429:
+            is_expected = request["response"].get("code") == EXPECTED_CODES[request["operation"]]
+            yield Promise.CONTROL_VERSION, is_expected, request
+
+
+CHECKS = [check_control_order, check_control_effects, check_control_versions]

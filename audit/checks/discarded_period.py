@@ -30,7 +30,28 @@ def remove_discarded_responses(record: Record, restored_events: list[Json]) -> l
     ]
 
 
+def remove_cursor_offset(record: Record) -> Record:
+    """Converts the cursors of the new epoch, which start at a larger number, to indexes of the event log."""
+    stream = record.deliveries["stream"]
+    offset = stream[-1]["cursor"] - len(stream)
+
+    def convert_cursor(entry: Json, key: str) -> Json:
+        return {**entry, key: entry[key] - offset} if entry.get(key, 0) > offset else entry
+
+    return replace(
+        record,
+        requests=[
+            {**request, "response": convert_cursor(request["response"], "event_cursor")} for request in record.requests
+        ],
+        deliveries={
+            transport: [convert_cursor(delivery, "cursor") for delivery in deliveries]
+            for transport, deliveries in record.deliveries.items()
+        },
+    )
+
+
 def remove_discarded_period(record: Record) -> Record:
+    record = remove_cursor_offset(record)
     event_count = count_restored_events(record)
     restored_events, new_events = record.event_logs[0][:event_count], record.event_logs[0][event_count:]
     restored_changes = {event["change"] for event in restored_events if event["type"] == "change_accepted"}

@@ -2,9 +2,11 @@
 
 from collections import Counter
 
-from audit.checks.history import FINAL_TYPES, History
+from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import Json
+from audit.record import FINAL_TYPES, Json
+
+MAX_BUILDS_PER_PATH = {"speculative": 1, "hedge": 4, "probe": 1}
 
 
 def check_releases(history: History) -> Cases:
@@ -25,7 +27,32 @@ def check_starts(history: History) -> Cases:
 
 
 def get_path_key(build: Json) -> tuple[object, ...]:
-    return build.get("head"), build["kind"], set(build["assumes_landed"]), set(build["assumes_not_landed"])
+    """Omits assumes_not_landed: a build assumes that of every dependency that it lacks, also after a move."""
+    return build["head"], build["kind"], set(build["assumes_landed"])
+
+
+def check_funding(history: History, running: dict[str, Json], event: Json) -> Cases:
+    duplicates = [build for build, other in running.items() if get_path_key(other) == get_path_key(event)]
+    if event["time_s"] < history.old_rules_end_s:
+        yield Promise.NO_DUPLICATE, not duplicates, (duplicates, event)
+    elif event["kind"] != "mainline_check":
+        yield Promise.NO_DUPLICATE, len(duplicates) < MAX_BUILDS_PER_PATH[event["kind"]], (duplicates, event)
+    predecessors = set(history.order.list_predecessors(event["head"], event["cursor"]))
+    ancestors = set(history.list_ancestors(event["head"])).intersection(history.order.list_queued(event["cursor"]))
+    yield Promise.BUILD_CONTENT, ancestors <= set(event["assumes_landed"]) <= predecessors, event
+
+
+def is_refuted(history: History, funding: Json, event: Json) -> bool:
+    head, change = funding["head"], event["change"]
+    if event["type"] == "change_moved":
+        if change not in (head, *funding["assumes_landed"]):
+            return False
+        cursor = history.get_commit_end(event)
+        included = set(funding["assumes_landed"]).intersection(history.order.list_queued(cursor))
+        return not included.issubset(history.order.list_predecessors(head, cursor))
+    if event["type"] == "change_landed":
+        return change == head or (funding["kind"] != "probe" and change in funding["assumes_not_landed"])
+    return change in (head, *funding["assumes_landed"])
 
 
 def check_running_builds(history: History) -> Cases:
@@ -33,19 +60,18 @@ def check_running_builds(history: History) -> Cases:
     running: dict[str, Json] = {}
     for event in history.events:
         if event["type"] == "build_funded":
-            duplicates = [build for build, other in running.items() if get_path_key(other) == get_path_key(event)]
-            yield Promise.NO_DUPLICATE, not duplicates, (duplicates, event)
+            yield from check_funding(history, running, event)
             running[event["build"]] = dict(event)
         elif event["type"] in ("build_cancel_requested", "build_finished"):
             running.pop(event["build"], None)
-        elif event["type"] in (*FINAL_TYPES, "change_held"):
-            refuted_key = "assumes_not_landed" if event["type"] == "change_landed" else "assumes_landed"
+        elif event["type"] in (*FINAL_TYPES, "change_held", "change_moved"):
             for build, funding in running.items():
-                if event["change"] in (funding.get("head"), *funding[refuted_key]):
+                if is_refuted(history, funding, event):
                     end_s = min(history.cancel_requested[build]["time_s"], history.finished[build]["time_s"])
                     yield Promise.REFUTED, end_s == event["time_s"], (build, end_s, event)
-                for key in ("assumes_landed", "assumes_not_landed"):
-                    funding[key] = [change for change in funding[key] if change != event["change"]]
+                if event["type"] != "change_moved":
+                    for key in ("assumes_landed", "assumes_not_landed"):
+                        funding[key] = [change for change in funding[key] if change != event["change"]]
 
 
 CHECKS = [check_releases, check_starts, check_running_builds]

@@ -6,9 +6,17 @@ from collections import defaultdict
 from itertools import accumulate
 
 from audit.checks.discarded_period import count_restored_events, remove_discarded_period
-from audit.record import Json, Record
+from audit.checks.queue_order import QueueOrder
+from audit.record import FINAL_TYPES, Json, Record
 
-FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
+RULES_VERSION_2_TYPES = (
+    "change_moved",
+    "failure_deferred",
+    "failures_discarded",
+    "passes_required",
+    "worker_quarantined",
+    "outage_began",
+)
 # Stands for an event that never happened: it is later than every other.
 ABSENT: Json = {"cursor": math.inf, "time_s": math.inf, "type": "absent", "result": None}
 # The allowed difference between a worker's time and the wall clock.
@@ -26,6 +34,16 @@ class History:
         self.full_record = record
         self.record = record = remove_discarded_period(record) if record.restore else record
         self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
+        self.order = QueueOrder(self.events)
+        self._commit_ends = {event["time_s"]: event["cursor"] for event in self.events}
+        # Until this time, at least one coordinator ran the previous release.
+        self.old_rules_end_s = max(
+            (time_s for name, time_s in record.upgrade_times.items() if name.startswith("coordinator")), default=0
+        )
+        # No event marks the new rules version, so after an upgrade this is the first cursor that proves it.
+        self.new_rules_cursor = (
+            next(filter(needs_new_rules, self.events), ABSENT)["cursor"] if record.upgrade_times else 0
+        )
         self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
         self.accepted = self._index_events("change", "change_accepted")
         self.resolved = self._index_events("change", *FINAL_TYPES)
@@ -41,6 +59,16 @@ class History:
         self._earliest_commit_times = [event["time_s"] - CLOCK_TOLERANCE_S for event in self.events]
         self._latest_commit_times = list(accumulate(map(self.get_delivery_time, self.events), max))
         self.restored_event_count = count_restored_events(record)
+        self.landing_type = "landing_begun" if record.mode == "git" else "change_landed"
+        # The pause that the restore itself began, if any.
+        self.restore_pause = next(
+            (
+                event
+                for event in self.select_events("landing_paused")
+                if record.restore and event["cursor"] > self.restored_event_count and event["actor"] != "admin"
+            ),
+            None,
+        )
         self.commits_before_restore = self.full_record.mainline[: record.restore.get("commit_count", 0)]
         # The changes that a restored queue landed because the previous epoch had pushed them.
         self.reconciled_changes = {
@@ -71,6 +99,16 @@ class History:
         """Returns every length that the log may have had between the two times."""
         return range(bisect_left(self._latest_commit_times, start), bisect_right(self._earliest_commit_times, end) + 1)
 
+    def get_commit_end(self, event: Json) -> int:
+        """Returns the cursor of the last event with the same time_s."""
+        return self._commit_ends[event["time_s"]]
+
+    def list_ancestors(self, change: str) -> list[str]:
+        ancestors = []
+        while change := self.accepted[change].get("parent", ""):
+            ancestors.append(change)
+        return ancestors
+
     def overlaps_coordinator_fault(self, interval: Json) -> bool:
         return any(
             fault["scope"] == "coordinators" and fault["start"] <= interval["end"] and interval["start"] <= fault["end"]
@@ -88,6 +126,10 @@ class History:
         return "*" in first or "*" in second or not set(first).isdisjoint(second)
 
 
+def needs_new_rules(event: Json) -> bool:
+    return event["type"] in RULES_VERSION_2_TYPES or "allow_urgent" in event
+
+
 def split_batch(request: Json) -> list[Json]:
     """Returns one submit request for each change that a batch's response acknowledges."""
     if (request["operation"], request["status"]) != ("submit_batch", 200):
@@ -100,7 +142,7 @@ def split_batch(request: Json) -> list[Json]:
 
 
 def list_runs(worker: str, lines: list[Json]) -> list[Json]:
-    """Extends each build_started line with worker, start, stop, result, and the end that docs/operators/workers.md defines."""
+    """Extends each build_started line with worker, start, stop, result, and the end that workers.md defines."""
     runs: list[Json] = []
     running: dict[str, Json] = {}
     lease_deadlines: dict[str, float] = defaultdict(float)
@@ -114,6 +156,7 @@ def list_runs(worker: str, lines: list[Json]) -> list[Json]:
         elif line["type"] == "build_stopped" and line["build"] in running:
             running.pop(line["build"]).update(stop=time_s, result=line["result"])
         elif line["type"] == "worker_started":
+            worker = line["worker"]
             while running:
                 running.popitem()[1]["stop"] = time_s
     return [{**run, "end": min(run["stop"], lease_deadlines[run["session"]])} for run in runs]

@@ -25,21 +25,17 @@ def is_supported_by_build(history: History, landing: Json) -> bool:
 
 
 def check_landing_rule(history: History) -> Cases:
-    queue: list[str] = []
-    for event in history.events:
-        change = event.get("change", "")
-        if event["type"] in ("change_accepted", "change_released"):
-            queue.append(change)
-        if event["type"] == "change_landed" and not is_reconciled(history, event):
+    for event in history.select_events("change_landed"):
+        change, cursor = event["change"], event["cursor"] - 1
+        if not is_reconciled(history, event):
             parent = history.accepted[change].get("parent")
+            predecessors = history.order.list_predecessors(change, cursor)
             is_unblocked = (
-                change in queue
-                and not any(history.share_target(change, other) for other in queue[: queue.index(change)])
+                change in history.order.list_queued(cursor)
+                and not any(history.share_target(change, other) for other in predecessors)
                 and (not parent or history.landed[parent]["cursor"] < event["cursor"])
             )
             yield Promise.PASSING_BUILD, is_unblocked and is_supported_by_build(history, event), event
-        if event["type"] in ("change_landed", "change_failed", "change_cancelled", "change_held") and change in queue:
-            queue.remove(change)
 
 
 def check_worker_trees(history: History) -> Cases:

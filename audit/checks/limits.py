@@ -4,9 +4,9 @@ import re
 from collections import defaultdict
 from itertools import accumulate
 
-from audit.checks.history import FINAL_TYPES, History
+from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import Json
+from audit.record import FINAL_TYPES, Json
 
 
 def check_size_limits(history: History) -> Cases:

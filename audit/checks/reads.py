@@ -42,6 +42,18 @@ def check_real_time_order(history: History) -> Cases:
             yield Promise.FRESH_READ, observed <= upper, (f"saw cursor {upper} after {observed}", request)
 
 
+def is_in_list_order(history: History, request: Json, changes: list[Json]) -> bool:
+    ids = [change["id"] for change in changes]
+    pending = [change["id"] for change in changes if change["state"] == "pending"]
+    final = sorted(set(ids) - set(pending), key=lambda change: -history.resolved[change]["cursor"])
+    queued = [change["id"] for change in changes if change["state"] == "pending" and "hold_reason" not in change]
+    is_queue_prefix = request["operation"] != "list" or any(
+        history.order.list_queued(cursor)[: len(queued)] == queued
+        for cursor in history.get_possible_cursors(request["start"], request["end"])
+    )
+    return ids == pending + final and is_queue_prefix
+
+
 def check_response_content(history: History) -> Cases:
     cursors = {
         state: [event["cursor"] for event in history.select_events(f"change_{state}")]
@@ -54,16 +66,10 @@ def check_response_content(history: History) -> Cases:
             counts["pending_count"] = counts.pop("accepted_count") - sum(counts.values())
             yield Promise.RESPONSE_CONTENT, counts.items() <= response.items(), (counts, request)
         elif changes := list_observed_changes(request):
-            order = [
-                (0, change["sequence"])
-                if change["state"] == "pending"
-                else (1, -history.resolved[change["id"]]["cursor"])
-                for change in changes
-            ]
             states_match = all(
                 change["state"] in ("pending", history.get_final_state(change["id"])) for change in changes
             )
-            yield Promise.RESPONSE_CONTENT, states_match and order == sorted(set(order)), (order, request)
+            yield Promise.RESPONSE_CONTENT, states_match and is_in_list_order(history, request, changes), request
     for change, exit_status in history.record.exit_statuses.items():
         expected_status = {"landed": 0, "failed": 1, "cancelled": 1}.get(history.get_final_state(change))
         yield Promise.RESPONSE_CONTENT, exit_status in (expected_status, 3), f"{change}: exit status {exit_status}"

@@ -32,7 +32,8 @@ def check_pins(history: History) -> Cases:
         if request["response"].get("code") in ("no_response", "unavailable")
     }
     for change, detail in record.changes.items():
-        if "branch" not in detail:
+        # Only the audit's own remote records the creation of pins.
+        if "branch" not in detail or record.pull_requests:
             continue
         pins = set(record.pins.get(detail["branch"]["commit"], []))
         verdict = history.resolved[change]
@@ -47,7 +48,9 @@ def check_commits(history: History) -> Cases:
     executions = {execution["build"]: execution for execution in history.record.executions}
     for parent, commit in pairwise(history.record.mainline):
         change = commit["change"]
-        yield Promise.LINEAR, commit["parents"] == [parent["commit"]], (commit["commit"], commit["parents"])
+        # check_pull_requests checks the last parent of a pull request's merge commit.
+        parents = commit["parents"][:-1] if history.record.pull_requests else commit["parents"]
+        yield Promise.LINEAR, parents == [parent["commit"]], (commit["commit"], commit["parents"])
         if change not in history.landed:
             continue
         targets, branch_commit = history.accepted[change]["targets"], history.get_branch_commit(change)

@@ -71,4 +71,27 @@ def check_restored_landings(history: History) -> Cases:
         yield Promise.RESTORED_LANDING, has_passed and has_expected_state and push_counts[change] == 1, evidence
 
 
-CHECKS = [check_backups, check_epochs, check_restored_landings]
+def check_restored_reads(history: History) -> Cases:
+    for request in history.select_requests("read_restored_queue"):
+        if request["status"] == 200:
+            cursor = request["response"]["event_cursor"]
+            types = {event["type"] for event in history.events[history.restored_event_count : cursor]}
+            is_paused = "landing_pause" in request["response"] and history.landing_type not in types
+            yield (
+                Promise.RESTORE_PAUSE,
+                is_paused and not request["response"]["landing_pause"].get("allow_urgent"),
+                request,
+            )
+    for request in history.select_requests("read_new_cursor"):
+        yield Promise.RESTORE_CURSOR, not 400 <= request["status"] < 429, request
+    for request in history.select_requests("read_old_cursor"):
+        if 0 < request["status"] < 429:
+            cursor, response = int(request["subject"]), request["response"]
+            if cursor > history.restored_event_count:
+                yield Promise.RESTORE_CURSOR, response.get("code") == "cursor_expired", request
+            else:
+                expected_events = history.record.event_logs[0][cursor : cursor + 1]
+                yield Promise.RESTORE_CURSOR, response.get("events") == expected_events, request
+
+
+CHECKS = [check_backups, check_epochs, check_restored_landings, check_restored_reads]

@@ -1,10 +1,10 @@
 """Compares final states with the defects that the audit submitted."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
-from audit.checks.history import FINAL_TYPES, History
+from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import Json
+from audit.record import FINAL_TYPES, Json
 
 
 class GroundTruth:
@@ -13,13 +13,18 @@ class GroundTruth:
         self._simulations = {
             request["subject"]: request["body"].get("simulation", {}) for request in history.select_requests("submit")
         }
+        # After a move or a hold, the change that declares a conflict may land before the one that it names.
+        self._conflicting_changes: dict[str, set[str]] = defaultdict(set)
+        for change, simulation in self._simulations.items():
+            for defect in simulation.get("defects", []):
+                self._conflicting_changes[defect.get("with")].add(change)
 
     def is_known(self, change: str) -> bool:
         """Is false for a change from the command line, which draws its own defect."""
-        return change in self._simulations
+        return change in self._simulations or bool(self._history.record.pull_requests)
 
     def can_flake(self, change: str) -> bool:
-        return "flake_probability" in self._simulations[change]
+        return "flake_probability" in self._simulations.get(change, {})
 
     def list_failure_reasons(self, verdict: Json) -> set[str]:
         """Returns the reasons for which the change cannot land at the time of its verdict."""
@@ -27,7 +32,8 @@ class GroundTruth:
         landed = {other for other, event in history.landed.items() if event["cursor"] < verdict["cursor"]}
         if history.record.mode != "git":
             defects = self._simulations[change].get("defects", [])
-            return {"build_failed" for defect in defects if "with" not in defect or defect["with"] in landed}
+            has_defect = any("with" not in defect or defect["with"] in landed for defect in defects)
+            return {"build_failed"} if has_defect or self._conflicting_changes[change] & landed else set()
         commit = history.get_branch_commit(change)
         landed_files = {path for other in landed for path in history.get_branch_commit(other)["files"]}
         if verdict["cursor"] > history.restored_event_count and change not in history.reconciled_changes:

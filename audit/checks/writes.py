@@ -39,7 +39,11 @@ def check_batches(history: History) -> Cases:
 
 def check_cancellations(history: History) -> Cases:
     intent_members = {change for event in history.select_events("landing_begun") for change in event["changes"]}
-    requested = set()
+    requested = {
+        f"pr-{pull_request['number']}-1"
+        for pull_request in history.record.pull_requests
+        if pull_request["kind"].startswith("withdrawn")
+    }
     for request in history.select_requests("cancel"):
         change, code = request["subject"], request["response"].get("code")
         requested.add(change)

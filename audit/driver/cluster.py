@@ -21,6 +21,7 @@ class Cluster:
         self.executable = executable
         # The nodes that do not run self.executable yet. The key "client" stands for every other command.
         self.previous_executables: dict[str, Path] = {}
+        self.log_directory = directory.parent / "logs"
         self._record = record
         self._environment = {**os.environ, "MERGEQ_OWNER_PID": str(os.getpid())}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -42,10 +43,13 @@ class Cluster:
             raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
+    def run_cluster_command(self, *arguments: object) -> str:
+        return self.run_checked_command("cluster", *arguments, "--data-dir", self.directory)
+
     def create_configuration(self, flags: list[object], settings: Json) -> None:
         node_counts = ["--coordinators", len(self.coordinators), "--workers", len(WORKERS)]
         for arguments in (["up", *node_counts, *flags], ["add-user", "guest"], ["down"]):
-            self.run_checked_command("cluster", *arguments, "--data-dir", self.directory)
+            self.run_cluster_command(*arguments)
         for path in map(self.get_configuration_path, self.coordinators):
             text = path.read_text()
             for key, value in settings.items():
@@ -55,21 +59,39 @@ class Cluster:
                     raise RuntimeError(f"{path} has {match_count} fields named {key}, expected 1")
             path.write_text(text)
 
+    def get_sandbox_paths(self) -> tuple[Path, Path]:
+        """Returns the directory that build.sh must read, and the one that it must write."""
+        return Path(__file__).parent, self.directory.parent / "builds"
+
     def read_addresses(self) -> list[str]:
         return re.findall(r"http://(\S+)", (self.directory / "client.yaml").read_text())
 
     def read_token(self, client_file: str) -> str:
         return re.findall(r"token: (\S+)", (self.directory / client_file).read_text())[0]
 
+    def start_process(self, name: str, arguments: list[object], **variables: str) -> None:
+        command = [self._get_executable(name), *map(str, arguments)]
+        self.log_directory.mkdir(exist_ok=True)
+        with (self.log_directory / f"{name}.log").open("ab") as log:
+            # In the audit's process group, a paused node would get SIGHUP when the invoking shell exits.
+            self._processes[name] = subprocess.Popen(
+                command, env={**self._environment, **variables}, stdout=log, stderr=log, start_new_session=True
+            )
+
     def start_nodes(self, *names: str) -> None:
         for name in names:
             path = self.get_configuration_path(name)
-            with (self.directory / name / "console.log").open("ab") as log:
-                command = [self._get_executable(name), path.stem, "--config", str(path)]
-                # In the audit's process group, a paused node would get SIGHUP when the invoking shell exits.
-                self._processes[name] = subprocess.Popen(
-                    command, env=self._environment, stdout=log, stderr=log, start_new_session=True
-                )
+            self.start_process(name, [path.stem, "--config", path])
+
+    def wait_for_exit(self, name: str, timeout_s: float) -> int | None:
+        """Returns the exit status. After timeout_s, kills the process and returns None."""
+        process = self._processes.pop(name)
+        try:
+            return process.wait(timeout_s)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            process.wait()
+            return None
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         for name in names:

@@ -5,10 +5,10 @@ from collections import defaultdict
 from pathlib import Path
 
 from audit.driver.client import Client
-from audit.driver.cluster import WORKERS
 from audit.driver.context import Context
 from audit.driver.polling import wait_until
-from audit.record import Json
+from audit.driver.pull_requests import collect_pull_requests
+from audit.record import Json, has_incident
 
 IDLE_TIMEOUT_S = 180
 PIN_TIMEOUT_S = 25
@@ -17,21 +17,26 @@ PIN_TIMEOUT_S = 25
 def wait_for_idle_queue(context: Context) -> None:
     def is_idle() -> bool:
         queue = context.client.read_queue()
-        return not (queue["pending_count"] or queue["running_build_count"] or queue["cancelling_build_count"])
+        counts = (queue[key] for key in ("pending_count", "running_build_count", "cancelling_build_count"))
+        return not (any(counts) or has_incident(queue))
 
     if not wait_until(is_idle, IDLE_TIMEOUT_S):
         context.record.liveness_errors.append(f"not idle after {IDLE_TIMEOUT_S} s: {context.client.read_queue()}")
 
 
-def read_event_log(client: Client, node: int, event_count: int) -> list[Json]:
+def read_event_log(client: Client, node: int) -> list[Json]:
     events: list[Json] = []
+    cursor = 0
 
     def read_page() -> bool:
-        events.extend(client.send_unrecorded(node, f"/v1/events?cursor={len(events)}&limit=10000")[1].get("events", []))
-        return len(events) >= event_count
+        nonlocal cursor
+        page = client.send_unrecorded(node, f"/v1/events?cursor={cursor}&limit=10000")[1]
+        events.extend(page.get("events", []))
+        cursor = page.get("next_cursor", cursor)
+        return page.get("events") == []
 
     wait_until(read_page, 60)
-    return events[:event_count]
+    return events
 
 
 def read_changes(client: Client) -> dict[str, Json]:
@@ -47,7 +52,8 @@ def read_changes(client: Client) -> dict[str, Json]:
 
 
 def read_activity(data_directory: Path) -> list[Json]:
-    paths = sorted(data_directory.glob("activity.jsonl*"), reverse=True)
+    """A job keeps its files in a subdirectory."""
+    paths = sorted([*data_directory.glob("activity.jsonl*"), *data_directory.glob("*/activity.jsonl*")], reverse=True)
     return [json.loads(line) for path in paths for line in path.read_text().splitlines()]
 
 
@@ -61,6 +67,7 @@ def read_execution(path: Path) -> Json:
         "change": "".join(values["change"]),
         "files": values["file"],
         "has_token": bool(values["token"]),
+        "exposures": values["exposure"],
         "start": float(values["time"][0]),
         "end": float(values["time"][-1]),
         "exit_status": int(values["exit"][0]) if values["exit"] else None,
@@ -74,19 +81,31 @@ def collect_git_state(context: Context) -> None:
             context.client.send_with_retries("read_log", f"/v1/builds/{build}/log", subject=build)
     record.mainline = remote.read_mainline()
     record.pushes = remote.read_pushes()
-    wait_until(lambda: not remote.list_pins(), PIN_TIMEOUT_S)
-    record.pins = remote.read_pushed_pins()
-    record.remaining_pins = remote.list_pins()
-    paths = sorted((context.directory / "executions").iterdir())
+    if not context.gitea:
+        wait_until(lambda: not remote.list_pins(), PIN_TIMEOUT_S)
+        record.pins = remote.read_pushed_pins()
+        record.remaining_pins = remote.list_pins()
+    paths = sorted((context.directory / "builds/executions").iterdir())
     record.executions = [read_execution(path) for path in paths if path.stat().st_size]
 
 
 def collect_final_state(context: Context) -> None:
     record, client = context.record, context.client
+    if context.gitea:
+        collect_pull_requests(context)
     wait_for_idle_queue(context)
     record.changes = read_changes(client)
     if record.mode == "git":
         collect_git_state(context)
-    record.activity = {name: read_activity(context.cluster.directory / name / "data") for name in WORKERS}
-    event_count = client.read_queue()["event_cursor"]
-    record.event_logs = [read_event_log(client, node, event_count) for node in range(len(client.addresses))]
+    for path in sorted(context.cluster.log_directory.iterdir()):
+        name, lines = path.stem, path.read_text(errors="replace").splitlines()
+        record.logged_errors += [f"{name}: {line}" for line in lines if "Z ERROR " in line]
+        if name.startswith(("worker", "job")):
+            record.activity[name] = read_activity(context.cluster.directory / name / "data")
+    record.final_queue = client.read_queue()
+
+
+def collect_event_logs(context: Context) -> None:
+    """Runs after the subscribers have stopped, so that the logs have every event that they received."""
+    logs = [read_event_log(context.client, node) for node in range(len(context.client.addresses))]
+    context.record.event_logs = [events[: len(logs[0])] for events in logs]

@@ -1,12 +1,10 @@
-"""The clients that both modes use: readers, an operator and users without permission."""
+"""The clients that both modes use: readers and users without permission."""
 
 import itertools
 from random import Random
 
 from audit.driver.client import Client
-from audit.driver.cluster import WORKERS
 from audit.driver.context import Context
-from audit.record import Json
 
 
 def create_id(random: Random, prefix: str = "change") -> str:
@@ -42,32 +40,8 @@ def read_state(context: Context, random: Random) -> None:
                 return
 
 
-def apply_control(client: Client, operation: str, resource: str, body: Json, subject: str = "") -> None:
-    path = f"/v1/{resource}/{operation}?control_version={client.read_queue()['control_version']}"
-    client.send_with_retries(operation, path, body, subject)
-
-
-def operate_controls(context: Context, random: Random) -> None:
-    """Sends controls one at a time, each of which changes a setting."""
-    client = context.client
-
-    def send_control(operation: str, resource: str, body: Json, subject: str = "") -> None:
-        apply_control(client, operation, resource, body, subject)
-        context.load_ended.wait(random.uniform(1, 3))
-
-    budget = client.read_queue()["budget"]
-    while not context.load_ended.wait(random.uniform(2, 6)):
-        for value in (random.randint(1, budget // 2), budget):
-            send_control("budget", "queue", {"budget": value}, str(value))
-        worker = random.choice(WORKERS)
-        send_control("drain", f"workers/{worker}", {}, worker)
-        send_control("undrain", f"workers/{worker}", {}, worker)
-        send_control("pause", "queue", {"reason": "audit"})
-        send_control("resume", "queue", {})
-
-
 def send_forbidden_requests(context: Context, random: Random) -> None:
-    tokens = [context.cluster.read_token(path) for path in ("users/guest/client.yaml", "worker/worker.yaml")]
+    tokens = [context.cluster.read_token(path) for path in ("users/guest/client.yaml", "worker-1/worker.yaml")]
     clients = itertools.cycle(Client(context.client.addresses, token, context.record) for token in tokens)
     while not context.load_ended.wait(1):
         path = random.choice(["/v1/queue/resume", f"/v1/changes/{choose_recent_change(context, random)}/cancel"])

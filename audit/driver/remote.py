@@ -84,7 +84,8 @@ class Remote:
 
     def read_mainline(self) -> list[Json]:
         commits = []
-        for entry in self.run_git("log", "--reverse", "--format=%x00%H %P%n%B", MAINLINE).split("\0")[1:]:
+        log = self.run_git("log", "--first-parent", "--reverse", "--format=%x00%H %P%n%B", MAINLINE)
+        for entry in log.split("\0")[1:]:
             commit, *parents = entry.splitlines()[0].split()
             trailer = re.search(r"^Mergeq-Change-Id: (.+)\Z", entry.strip(), re.MULTILINE)
             files = self.run_git("ls-tree", "-r", "--name-only", commit).split()

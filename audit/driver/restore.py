@@ -7,8 +7,8 @@ import time
 from random import Random
 
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
-from audit.driver.common_load import apply_control
 from audit.driver.context import Context
+from audit.driver.control_load import apply_control
 from audit.driver.coordinator_faults import erase_disks, wait_for_coordinators
 from audit.driver.git_load import BranchSubmitter
 from audit.driver.tasks import record_fault
@@ -50,9 +50,9 @@ def restore_backup(context: Context) -> None:
 
 
 def reset_controls(context: Context, budget: int) -> None:
-    """Reverts the controls that were in effect during the backup."""
+    """Reverts the controls that were in effect during the backup, and ends the restore's pause."""
     client = context.client
-    queue = client.read_queue()
+    queue = client.send_with_retries("read_restored_queue", "/v1/queue")["response"]
     if queue["budget"] != budget:
         apply_control(client, "budget", "queue", {"budget": budget}, str(budget))
     if "landing_pause" in queue:
@@ -61,17 +61,26 @@ def reset_controls(context: Context, budget: int) -> None:
         apply_control(client, "undrain", f"workers/{worker}", {}, worker)
 
 
+def read_from_cursors(context: Context, random: Random) -> None:
+    """Continues while the new epoch grows beyond the length of the old one."""
+    old_event_count = len(context.record.restore["deliveries"]["stream"])
+    while not context.load_ended.wait(0.1):
+        cursor = random.randint(0, old_event_count)
+        context.client.send_once("read_old_cursor", f"/v1/events?cursor={cursor}&limit=1", subject=str(cursor))
+        context.client.send_once("read_new_cursor", f"/v1/events?cursor={context.client.read_queue()['event_cursor']}")
+
+
 def stall_stale_worker(context: Context, random: Random) -> None:
     """Keeps real builds of the old epoch running during the restore; see build.sh."""
     context.load_ended.wait(PAST_LEASE_S)
-    (context.directory / f"stall-{STALE_WORKER}").touch()
+    context.get_flag_file(f"stall-{STALE_WORKER}").touch()
 
 
 def restart_stale_worker(context: Context, random: Random) -> None:
     time.sleep(PAST_LEASE_S)
     context.cluster.stop_nodes(STALE_WORKER, signal_number=signal.SIGTERM)
     context.record.restore["stale_worker_stop_time"] = time.time()
-    (context.directory / f"stall-{STALE_WORKER}").unlink()
+    context.get_flag_file(f"stall-{STALE_WORKER}").unlink()
     context.cluster.start_nodes(STALE_WORKER)
 
 

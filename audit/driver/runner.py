@@ -1,30 +1,33 @@
 """One run: starts a cluster, runs a scenario's clients and faults, and writes the record."""
 
+import os
 import shlex
-import threading
 import traceback
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from random import Random
+from threading import Event
 
 from audit.driver.client import Client
 from audit.driver.clock import StepDetector, monitor_clock
 from audit.driver.cluster import TIMINGS_S, WORKERS, Cluster
-from audit.driver.collection import collect_final_state
+from audit.driver.collection import collect_event_logs, collect_final_state
 from audit.driver.context import Context
 from audit.driver.coordinator_faults import wait_for_coordinators
+from audit.driver.gitea import Gitea
 from audit.driver.network import Network, create_routes
-from audit.driver.remote import Remote
+from audit.driver.remote import MAINLINE, Remote
 from audit.driver.restore import (
+    read_from_cursors,
     reset_controls,
     restart_stale_worker,
     restore_backup,
     resubmit_changes,
     stall_stale_worker,
 )
-from audit.driver.scenarios import COMMON_CLIENTS, Scenario, create_scenarios
+from audit.driver.scenarios import Scenario, create_scenarios
 from audit.driver.subscribers import follow_events
 from audit.driver.tasks import Task, inject_faults, run_tasks
 from audit.record import Record, write_record
@@ -48,27 +51,38 @@ class Options:
     base_port: int | None
 
 
-def prepare_repository(remote: Remote, directory: Path) -> list[object]:
+def prepare_repository(remote: Remote, cluster: Cluster, gitea: Gitea | None) -> list[object]:
     """Returns the flags of `mergeq cluster up` that select the repository."""
     remote.create_repository()
-    (directory / "executions").mkdir()
-    command = shlex.join(["bash", str(Path(__file__).with_name("build.sh")), str(directory)])
-    sandbox_flags = ["--sandbox-read", Path(__file__).parent, "--sandbox-write", directory]
-    return ["--repository", remote.url, "--build-command", command, *sandbox_flags]
+    if gitea:
+        gitea.create_repository()
+        remote.run_git("push", gitea.push_url, MAINLINE)
+    readable_path, writable_path = cluster.get_sandbox_paths()
+    arguments = [readable_path / "build.sh", writable_path.parent, os.readlink("/proc/self/ns/pid")]
+    command = shlex.join(["bash", *map(str, arguments)])
+    flags: list[object] = ["--repository", (gitea or remote).url, "--build-command", command]
+    if not cluster.previous_executables:
+        flags += ["--sandbox-read", readable_path, "--sandbox-write", writable_path]
+    return flags
 
 
-def create_context(options: Options, scenario: Scenario, record: Record) -> Context:
+def create_context(options: Options, scenario: Scenario, record: Record, gitea: Gitea | None) -> Context:
     directory = options.directory
+    for name in ("executions", "flags"):
+        (directory / "builds" / name).mkdir(parents=True)
     remote = Remote(directory)
     cluster = Cluster(options.executable, directory / "cluster", scenario.coordinator_count, record)
     names = [*cluster.coordinators, *WORKERS]
     if options.previous_executable:
         cluster.previous_executables = dict.fromkeys([*names, "client"], options.previous_executable)
     flags = ["--budget", BUDGETS[options.mode], *(["--base-port", options.base_port] if options.base_port else [])]
-    flags += prepare_repository(remote, directory) if options.mode == "git" else []
+    flags += prepare_repository(remote, cluster, gitea) if options.mode == "git" else []
     cluster.create_configuration(flags, record.settings)
+    if gitea:
+        connection_flags = gitea.create_connection_flags()
+        cluster.run_checked_command("connect", "gitea", "--data-dir", cluster.directory, *connection_flags)
     client = Client(cluster.read_addresses(), cluster.read_token("client.yaml"), record)
-    return Context(directory, cluster, client, remote, record, threading.Event(), threading.Event(), Network(names))
+    return Context(directory, cluster, client, remote, record, Event(), Event(), Network(names), gitea)
 
 
 def run_load(context: Context, options: Options, scenario: Scenario) -> None:
@@ -78,41 +92,47 @@ def run_load(context: Context, options: Options, scenario: Scenario) -> None:
         return (has_every_fault or bool(options.load_seconds)) and not context.cluster.previous_executables
 
     injectors = [partial(inject_faults, scope, faults) for scope, faults in scenario.faults_by_scope.items()]
-    tasks: list[Task] = [*COMMON_CLIENTS, *injectors, *scenario.clients, *scenario.extra_tasks]
+    tasks: list[Task] = [*injectors, *scenario.clients, *scenario.extra_tasks]
     run_tasks(context, tasks, str(options.seed), options.load_seconds or scenario.min_load_s, is_complete)
 
 
 def run_single_epoch(context: Context, options: Options, scenario: Scenario) -> None:
-    with follow_events(context, Random(options.seed)):
+    with follow_events(context, Random(options.seed), scenario.services):
         run_load(context, options, scenario)
         collect_final_state(context)
 
 
 def run_with_restore(context: Context, options: Options, scenario: Scenario) -> None:
-    clients = [*COMMON_CLIENTS, *scenario.clients]
+    clients = scenario.clients
     with follow_events(context, Random(options.seed)):
         run_load(context, options, scenario)
         run_tasks(context, [*clients, stall_stale_worker], f"{options.seed}:discarded", DISCARDED_LOAD_S)
     restore_backup(context)
     with follow_events(context, Random(options.seed)):
         reset_controls(context, BUDGETS[options.mode])
-        tasks = [*clients, restart_stale_worker, resubmit_changes]
+        tasks = [*clients, restart_stale_worker, resubmit_changes, read_from_cursors]
         run_tasks(context, tasks, f"{options.seed}:restored", RESTORED_LOAD_S)
         collect_final_state(context)
 
 
 def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
-    context = create_context(options, scenario, record)
-    cluster = context.cluster
+    first_port = options.base_port and options.base_port + 2 * scenario.coordinator_count
     with ExitStack() as stack:
+        gitea = Gitea(options.directory / "gitea", first_port) if scenario.has_code_host else None
+        if gitea:
+            stack.callback(gitea.stop_server)
+        context = create_context(options, scenario, record, gitea)
+        cluster = context.cluster
+        if scenario.configure_cluster:
+            scenario.configure_cluster(context)
         if scenario.has_proxies:
-            first_port = options.base_port and options.base_port + 2 * scenario.coordinator_count
             stack.enter_context(context.network.run_proxies(create_routes(cluster, first_port)))
         stack.callback(cluster.stop_all_nodes)
         cluster.start_nodes(*cluster.coordinators, *WORKERS)
         wait_for_coordinators(context)
         run_epochs = run_with_restore if options.scenario == "restore" else run_single_epoch
         run_epochs(context, options, scenario)
+        collect_event_logs(context)
 
 
 def run_scenario(options: Options) -> Path:

@@ -1,14 +1,21 @@
 """The clients, faults and settings of each scenario."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
-from audit.driver.common_load import operate_controls, read_state, send_forbidden_requests
+from audit.driver.common_load import read_state, send_forbidden_requests
+from audit.driver.context import Context
+from audit.driver.control_load import change_urgency, operate_controls
 from audit.driver.coordinator_faults import COORDINATOR_FAULTS, LEADER_FAULTS, MINORITY_FAULTS, PUSH_FAULTS
 from audit.driver.git_load import submit_branches
+from audit.driver.incidents import BUILD_FAULTS, submit_with_incidents
+from audit.driver.jobs import TOKEN_FAULTS, configure_launcher, run_ci_system
 from audit.driver.limit_load import LIMIT_SETTINGS, repeat_accepted_submissions, submit_bursts, submit_large_changes
+from audit.driver.membership_faults import DEAD_COORDINATOR_FAULTS, MEMBERSHIP_CHANGES
 from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_FAULTS
 from audit.driver.network_faults import COORDINATOR_PARTITIONS, WORKER_PARTITIONS
+from audit.driver.pull_requests import open_pull_requests, pause_code_host
 from audit.driver.remote_faults import REMOTE_FAULTS
 from audit.driver.restore import create_backups
 from audit.driver.simulated_load import (
@@ -22,7 +29,7 @@ from audit.driver.upgrade import upgrade_cluster
 from audit.driver.worker_faults import WORKER_FAULTS
 from audit.record import Json
 
-COMMON_CLIENTS: list[Task] = [operate_controls, send_forbidden_requests, *[read_state] * 9]
+COMMON_CLIENTS: list[Task] = [operate_controls, partial(change_urgency, 15), send_forbidden_requests, *[read_state] * 9]
 CLIENTS_BY_MODE: dict[str, list[Task]] = {
     "simulated": [submit_with_command_line, *[submit_simulated_changes] * 10, submit_batches, read_filtered_lists],
     "git": [submit_branches] * 5,
@@ -38,15 +45,19 @@ class Scenario:
     coordinator_count: int = 3
     settings: Json = field(default_factory=dict)
     has_proxies: bool = False
+    has_code_host: bool = False
+    configure_cluster: Callable[[Context], None] | None = None
+    # Tasks that run until the queue is idle.
+    services: Sequence[Task] = ()
 
 
 def create_scenarios(mode: str) -> dict[str, Scenario]:
     def select_for_git(*faults: Task) -> list[Task]:
         return list(faults) if mode == "git" else []
 
-    clients = CLIENTS_BY_MODE[mode]
+    clients = [*COMMON_CLIENTS, *CLIENTS_BY_MODE[mode]]
     remote_faults = {"remote": REMOTE_FAULTS} if mode == "git" else {}
-    return {
+    scenarios = {
         "crashes": Scenario(
             clients,
             {
@@ -68,6 +79,7 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
                 "coordinators": [
                     *COORDINATOR_FAULTS,
                     *MINORITY_FAULTS,
+                    *DEAD_COORDINATOR_FAULTS[1:],
                     *COORDINATOR_PARTITIONS,
                     *select_for_git(*PUSH_FAULTS),
                 ],
@@ -83,7 +95,12 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             extra_tasks=[create_backups],
             min_load_s=45,
         ),
-        "upgrade": Scenario(clients, {**remote_faults}, extra_tasks=[upgrade_cluster]),
+        "upgrade": Scenario(
+            # Landing is never paused.
+            [client for client in clients if client is not operate_controls],
+            {**remote_faults},
+            extra_tasks=[upgrade_cluster],
+        ),
         "limits": Scenario(
             clients,
             {"workers": WORKER_FAULTS, "coordinators": LEADER_FAULTS},
@@ -93,4 +110,26 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             ],
             settings=LIMIT_SETTINGS[mode],
         ),
+        "incidents": Scenario(
+            clients if mode == "git" else [*COMMON_CLIENTS, *[submit_with_incidents] * 6],
+            {"coordinators": LEADER_FAULTS, "workers": BUILD_FAULTS if mode == "git" else WORKER_FAULTS},
+        ),
+        "urgency": Scenario(
+            [*clients, partial(change_urgency, 2)],
+            {"coordinators": [*LEADER_FAULTS, *select_for_git(*PUSH_FAULTS)], **remote_faults},
+        ),
+        "membership": Scenario(clients, {"coordinators": [*DEAD_COORDINATOR_FAULTS, *MEMBERSHIP_CHANGES]}),
+        "ci-jobs": Scenario(
+            [*COMMON_CLIENTS, *[submit_branches if mode == "git" else submit_simulated_changes] * 2],
+            {"coordinators": LEADER_FAULTS, "workers": TOKEN_FAULTS},
+            configure_cluster=configure_launcher,
+            services=[run_ci_system],
+        ),
     }
+    if mode == "git":
+        scenarios["pull-requests"] = Scenario(
+            [*COMMON_CLIENTS, *[open_pull_requests] * 4],
+            {"coordinators": LEADER_FAULTS, "remote": [pause_code_host]},
+            has_code_host=True,
+        )
+    return scenarios

@@ -2,13 +2,14 @@
 
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
 from audit.driver.client import TRANSPORT_ERRORS
 from audit.driver.context import Context
+from audit.driver.tasks import Task
 
 
 def poll_events(node: int, context: Context) -> None:
@@ -18,7 +19,7 @@ def poll_events(node: int, context: Context) -> None:
     while not context.run_ended.wait(0.02):
         status, page = context.client.send_unrecorded(node, f"/v1/events?cursor={cursor}&wait_ms=500")
         if status == 200:
-            for event_cursor, event in enumerate(page["events"], cursor + 1):
+            for event_cursor, event in enumerate(page["events"], page["next_cursor"] - len(page["events"]) + 1):
                 deliveries.append({"cursor": event_cursor, "event": event, "time": time.time()})
             cursor = page["next_cursor"]
 
@@ -46,12 +47,13 @@ def stream_events(context: Context, random: Random) -> None:
 
 
 @contextmanager
-def follow_events(context: Context, random: Random) -> Iterator[None]:
+def follow_events(context: Context, random: Random, services: Sequence[Task] = ()) -> Iterator[None]:
+    """Also runs services, which like the subscribers outlast the load."""
     node_count = len(context.client.addresses)
     context.run_ended.clear()
-    with ThreadPoolExecutor(node_count + 1) as executor:
+    with ThreadPoolExecutor(node_count + 1 + len(services)) as executor:
         futures = [executor.submit(poll_events, node, context) for node in range(node_count)]
-        futures.append(executor.submit(stream_events, context, random))
+        futures += [executor.submit(task, context, Random(random.random())) for task in (stream_events, *services)]
         try:
             yield
         finally:

@@ -1,5 +1,6 @@
 """The rolling upgrade of docs/operators/deployment.md, with faults while the versions are mixed."""
 
+import json
 import signal
 import subprocess
 import time
@@ -9,15 +10,17 @@ from random import Random
 
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.context import Context
+from audit.driver.control_load import URGENT_PAUSE
 from audit.driver.coordinator_faults import LEADER_FAULTS, PUSH_FAULTS, pause_leader, wait_for_coordinators
 from audit.driver.polling import wait_until
 from audit.driver.tasks import inject_each_fault, record_fault
 from audit.driver.worker_faults import record_outage, stall_builds
 
-RELEASED_COMMIT = "de8b791"
+RELEASED_COMMIT = "b2cd698"
 STAGE_S = 15
 # Pauses, a broken mainline and rejected pushes can prevent landing for longer than STAGE_S.
 LANDING_TIMEOUT_S = 60
+EXIT_TIMEOUT_S = 60
 
 
 def build_release(checkout: Path, output_directory: Path) -> Path:
@@ -30,8 +33,35 @@ def build_release(checkout: Path, output_directory: Path) -> Path:
 
 def upgrade_node(context: Context, name: str) -> None:
     context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
+    context.record.upgrade_times[name] = time.time()
     del context.cluster.previous_executables[name]
+    if name in WORKERS and context.record.mode == "git":
+        readable_path, writable_path = map(str, context.cluster.get_sandbox_paths())
+        sandbox = {"readable_paths": [readable_path], "writable_paths": [writable_path]}
+        with context.cluster.get_configuration_path(name).open("a") as file:
+            file.write(f"  sandbox: {json.dumps(sandbox)}\n")  # The file ends with the section build.
     context.cluster.start_nodes(name)
+
+
+def request_new_rules(context: Context, name: str) -> None:
+    """Sends a request that needs rules version 2 to the upgraded coordinator name."""
+    path = f"/v1/queue/pause?control_version={context.client.read_queue()['control_version']}"
+    context.client.send_once("new_rules", path, URGENT_PAUSE, node=context.cluster.coordinators.index(name))
+
+
+def downgrade_follower(context: Context) -> None:
+    cluster, name = context.cluster, wait_for_coordinators(context)[-1]
+    with record_fault(context, "downgrade_follower", "coordinators"):
+        cluster.stop_nodes(name)
+        arguments = ["coordinator", "--config", cluster.get_configuration_path(name)]
+        # Under another process name, so that the clients still count the coordinator as upgraded.
+        cluster.previous_executables["downgraded"] = cluster.previous_executables["client"]
+        cluster.start_process("downgraded", arguments)
+        exit_status = cluster.wait_for_exit("downgraded", EXIT_TIMEOUT_S)
+        context.record.required_exits.append({"node": name, "cause": "downgraded", "exit_status": exit_status})
+        del cluster.previous_executables["downgraded"]
+        cluster.start_nodes(name)
+        wait_for_coordinators(context)
 
 
 def pause_worker_across_elections(context: Context, random: Random) -> None:
@@ -55,7 +85,8 @@ def upgrade_cluster(context: Context, random: Random) -> None:
     coordinators = context.cluster.coordinators
     faults = [*LEADER_FAULTS, pause_worker_across_elections, *(PUSH_FAULTS[:1] if context.record.mode == "git" else [])]
     context.load_ended.wait(STAGE_S)
-    for name in (*random.sample(coordinators, len(coordinators)), *WORKERS):
+    # Old and new workers each meet both rules versions.
+    for name in (WORKERS[0], *random.sample(coordinators, len(coordinators)), *WORKERS[1:]):
         if name in WORKERS:
             with record_fault(context, "upgrade_worker", "workers"), record_outage(context, name):
                 upgrade_node(context, name)
@@ -65,9 +96,12 @@ def upgrade_cluster(context: Context, random: Random) -> None:
                 wait_for_coordinators(context)
         start = time.time()
         if name in coordinators:
+            if context.cluster.previous_executables.keys() & coordinators:
+                request_new_rules(context, name)
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
             return
         wait_until(partial(has_landed_since, context, start), LANDING_TIMEOUT_S)
         context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
+    downgrade_follower(context)
     del context.cluster.previous_executables["client"]

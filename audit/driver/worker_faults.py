@@ -20,7 +20,7 @@ def record_outage(context: Context, name: str) -> Iterator[None]:
 @contextmanager
 def stall_builds(context: Context, name: str) -> Iterator[None]:
     """Keeps the worker's real builds running; see build.sh."""
-    stall_file = context.directory / f"stall-{name}"
+    stall_file = context.get_flag_file(f"stall-{name}")
     stall_file.touch()
     time.sleep(1.5)
     yield

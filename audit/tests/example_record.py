@@ -1,8 +1,10 @@
 """Small correct records in git mode, which together have at least one case of every promise.
 
-Change a lands. Change b has a defect and fails. Change c is superseded by d, which is held and then cancelled.
+Change a is urgent and lands. Change b has a defect and fails.
+Change c is superseded by d, which is held and then cancelled.
 """
 
+import json
 from copy import deepcopy
 
 from audit.record import Json, Record
@@ -10,6 +12,7 @@ from audit.record import Json, Record
 REFS = {"a": "a", "b": "b", "c": "c", "d": "c"}
 FILES = {"a": "t/a.source", "b": "t/b.defect", "c": "t/c.source", "d": "t/d.source"}
 STATES = {"a": "landed", "b": "failed", "c": "cancelled", "d": "cancelled"}
+PENDING_COUNTS = {"pending_count": 3, "landed_count": 0, "failed_count": 0, "cancelled_count": 0}
 # build, head, kind, assumes_landed, funding time, release time, result
 BUILDS = [
     ("b1", "a", "speculative", [], 10, 20, "passed"),
@@ -29,6 +32,7 @@ def create_request(start: float, operation: str, subject: str, status: int, **re
 
 
 def create_change_events() -> list[Json]:
+    check = {"head": "(mainline)", "kind": "mainline_check", "targets": ["t"], "worker": "v"}
     return [
         create_event(0, "budget_changed", budget=4),
         create_event(1, "change_accepted", change="a", targets=["t"]),
@@ -36,9 +40,15 @@ def create_change_events() -> list[Json]:
         create_event(14, "landing_paused"),
         create_event(15, "landing_resumed"),
         create_event(16, "worker_drain_changed", worker="w", drained=True),
+        create_event(18.5, "landing_paused", allow_urgent=True),
+        create_event(19, "urgency_changed", change="a", urgent=True),
+        create_event(19.5, "change_moved", change="a", before="b"),
         create_event(21, "landing_begun", commit="m1", changes=["a"]),
         create_event(22, "change_landed", change="a", build="b1", mainline_index=0),
-        create_event(32, "change_failed", change="b", reason="build_failed"),
+        create_event(22.5, "worker_quarantined", worker="v"),
+        create_event(23, "build_funded", build="b5", assumes_landed=[], assumes_not_landed=[], **check),
+        create_event(24, "build_finished", build="b5", result="passed"),
+        create_event(32, "change_failed", change="b", reason="build_failed", target="t"),
         create_event(32, "build_cancel_requested", build="b4"),
         create_event(40, "change_cancelled", change="c"),
         create_event(40, "change_accepted", change="d", targets=["t"]),
@@ -48,18 +58,20 @@ def create_change_events() -> list[Json]:
 
 
 def create_requests() -> list[Json]:
-    counts = {"pending_count": 3, "landed_count": 0, "failed_count": 0, "cancelled_count": 0}
     batch = {"changes": [{"id": name, "targets": ["t"]} for name in "bc"]}
     return [
         create_request(0, "budget", "4", 200),
         {**create_request(1, "submit", "a", 200, id="a"), "size": 1000, "limit": 1000},
         {**create_request(2, "submit_batch", "", 200, results=[{"id": "b"}, {"id": "c"}]), "body": batch},
-        create_request(5, "read_queue", "", 200, event_cursor=4, **counts),
+        create_request(5, "read_queue", "", 200, event_cursor=4, **PENDING_COUNTS),
         {**create_request(6, "submit", "large", 400, message="the limit is 1,000"), "size": 1001, "limit": 1000},
         create_request(7, "submit", "refused", 429, code="queue_full", retry_after_ms=100),
         create_request(14, "pause", "", 200),
         create_request(15, "resume", "", 200),
         create_request(16, "drain", "w", 200),
+        create_request(18.5, "pause", "", 200),
+        create_request(19, "stale_control", "", 409, code="stale_control"),
+        create_request(23, "read_fix", "a", 200, state="landed"),
         create_request(42, "cancel", "d", 200, id="d", state="cancelled", sequence=3),
         create_request(43, "read_change", "a", 200, id="a", state="landed", sequence=0),
         create_request(44, "forbidden", "", 403),
@@ -87,12 +99,13 @@ def add_builds(record: Record, events: list[Json]) -> None:
                 "change": head,
                 "files": [FILES[change] for change in (*assumed, head)],
                 "has_token": False,
+                "exposures": [],
                 "start": funded_s + 0.2,
                 "end": released_s - 0.2,
                 "exit_status": {"passed": 0, "failed": 1}.get(result),
             }
         )
-        record.changes[head]["builds"].append({"id": build, "state": "finished", "result": result})
+        record.changes[head]["builds"].append({"id": build, "state": "finished", "result": result, "job_url": "job"})
 
 
 def set_events(record: Record, events: list[Json]) -> None:
@@ -122,9 +135,27 @@ def create_record() -> Record:
     record.settings = {"lease_duration": 10, "lease_margin": 2, "max_pending_changes": 3}
     record.minority_outages = [{"start": 41.5, "end": 60, "isolated_nodes": [1]}]
     record.upgrade_stages = [{"node": "w", "start": 0, "end": 30}]
+    record.upgrade_times = {"coordinator-1": 1}
+    record.restarts = [{"is_ready": True}]
+    record.memberships = [{"expected_voters": ["coordinator-1"], "voters": ["coordinator-1"]}]
+    record.revocation_times = {"w": 35}
+    record.jobs = [{"name": "w", "ticket": "ticket", "url": "job", "is_interrupted": False, "exit_status": 0}]
+    record.max_jobs = len(BUILDS)
     events = create_change_events()
     add_builds(record, events)
     set_events(record, events)
+    return record
+
+
+def create_connected_record() -> Record:
+    """Changes a and b are pull requests 1 and 2."""
+    record = Record(**json.loads(json.dumps(vars(create_record())).replace('"a"', '"pr-1-1"')))
+    commit = record.changes["pr-1-1"]["branch"]["commit"]
+    record.mainline[1]["parents"].append(commit)
+    record.pull_requests = [
+        {"number": 1, "kind": "valid", "commit": commit, "is_merged": True, "has_label": True, "comments": []},
+        {"number": 2, "kind": "defect", "commit": None, "is_merged": False, "has_label": False, "comments": ["failed"]},
+    ]
     return record
 
 
@@ -146,7 +177,11 @@ def create_restored_record() -> Record:
             build["result"] = "cancelled"
     record.changes["b"]["state"] = "cancelled"
     record.requests += [create_request(90, "cancel", name, 200, id=name, state="cancelled") for name in "bc"]
-    record.minority_outages, record.upgrade_stages = [], []
+    record.requests += [
+        create_request(71, "read_restored_queue", "", 200, event_cursor=15, landing_pause={}, **PENDING_COUNTS),
+        create_request(80, "read_old_cursor", "20", 410, code="cursor_expired"),
+    ]
+    record.minority_outages, record.upgrade_stages, record.upgrade_times = [], [], {}
     funding: Json = {"head": "b", "kind": "probe", "assumes_landed": [], "assumes_not_landed": [], "worker": "v"}
     events = [
         *(event for event in record.event_logs[0] if event["time_s"] < 17),

@@ -5,52 +5,21 @@ from collections.abc import Callable
 
 from audit.checks import check_record
 from audit.checks.promises import Promise
-from audit.record import Json, Record
-from audit.tests.example_record import create_event, create_record, create_request, create_restored_record
-
-Mutation = Callable[[Record], object]
-
-
-def find_entry(entries: list[Json], **fields: object) -> Json:
-    return next(entry for entry in entries if fields.items() <= entry.items())
-
-
-def edit_event(event_time_s: float, **fields: object) -> Mutation:
-    return lambda record: find_entry(record.event_logs[0], time_s=event_time_s).update(fields)
-
-
-def edit_request(operation: str, /, **fields: object) -> Mutation:
-    return lambda record: find_entry(record.requests, operation=operation).update(fields)
-
-
-def edit_response(operation: str, **fields: object) -> Mutation:
-    return lambda record: find_entry(record.requests, operation=operation)["response"].update(fields)
-
-
-def edit_submission(change: str, **fields: object) -> Mutation:
-    return lambda record: find_entry(record.requests, operation="submit", subject=change).update(fields)
-
-
-def edit_activity(line_type: str, **fields: object) -> Mutation:
-    return lambda record: find_entry(record.activity["w"], type=line_type).update(fields)
-
-
-def edit_execution(**fields: object) -> Mutation:
-    return lambda record: record.executions[0].update(fields)
-
-
-def insert_event(time_s: float, event_type: str, **fields: object) -> Mutation:
-    def mutate_record(record: Record) -> None:
-        record.event_logs[0].append(create_event(time_s, event_type, **fields))
-        record.event_logs[0].sort(key=lambda event: event["time_s"])
-
-    return mutate_record
-
-
-def fund_build(time_s: float, head: str) -> Mutation:
-    return insert_event(
-        time_s, "build_funded", build="b9", head=head, kind="speculative", assumes_landed=[], assumes_not_landed=[]
-    )
+from audit.record import Record
+from audit.tests.example_record import create_connected_record, create_record, create_request, create_restored_record
+from audit.tests.mutations import (
+    Mutation,
+    combine_mutations,
+    edit_activity,
+    edit_event,
+    edit_execution,
+    edit_request,
+    edit_response,
+    edit_submission,
+    find_entry,
+    fund_build,
+    insert_event,
+)
 
 
 def repeat_execution(record: Record) -> None:
@@ -71,6 +40,17 @@ def add_quorum_loss(start: float, end: float) -> Mutation:
     return lambda record: record.quorum_losses.append({"start": start, "end": end})
 
 
+def set_upgrade_time(time_s: float) -> Mutation:
+    return lambda record: record.upgrade_times.update({"coordinator-1": time_s})
+
+
+def list_in_wrong_order(record: Record) -> None:
+    changes = [{"id": change, "state": "pending"} for change in "bac"]
+    record.requests.append(create_request(5, "list", "", 200, changes=changes))
+
+
+stack_b_on_a = edit_event(2, parent="a")
+move_b_ahead = insert_event(19.7, "change_moved", change="b", before="a")
 MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.DURABLE: [edit_response("submit", id="lost")],
     Promise.ONE_FINAL_STATE: [insert_event(70, "change_cancelled", change="a"), edit_event(42, type="unknown")],
@@ -83,6 +63,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_event(20, result="failed"),
         edit_event(10, assumes_landed=["b"]),
         edit_event(10, kind="probe"),
+        move_b_ahead,
         insert_event(0.5, "change_accepted", change="unresolved", targets=["t"]),
     ],
     Promise.WORKER_TREE: [
@@ -97,16 +78,27 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.HOLDS_SLOT: [edit_execution(end=20.1), edit_activity("build_started", time_ms=9_900)],
     Promise.NO_QUORUM_REQUEST: [add_quorum_loss(4, 6)],
     Promise.NO_QUORUM_PROGRESS: [add_quorum_loss(20.5, 25)],
-    Promise.REFUTED: [lambda record: find_entry(record.event_logs[0], type="build_cancel_requested").update(time_s=33)],
+    Promise.REFUTED: [
+        lambda record: find_entry(record.event_logs[0], type="build_cancel_requested").update(time_s=33),
+        move_b_ahead,
+    ],
     Promise.REFUND: [edit_activity("build_stopped", time_ms=17_000)],
     Promise.NO_LEAK: [fund_build(14, "a"), insert_event(70, "build_finished", build="b1", result="lost")],
     Promise.ONE_START: [repeat_execution, edit_activity("build_started", session="other")],
-    Promise.NO_DUPLICATE: [edit_event(12, kind="speculative"), fund_build(25, "b")],
+    Promise.NO_DUPLICATE: [
+        edit_event(12, kind="speculative"),
+        fund_build(25, "b"),
+        combine_mutations(*(fund_build(25, "b", build=f"b1{index}", kind="hedge") for index in range(4))),
+        combine_mutations(*(fund_build(14, "c", build=f"b1{index}", kind="probe") for index in range(2))),
+        combine_mutations(fund_build(25, "b", kind="hedge"), set_upgrade_time(26)),
+    ],
+    Promise.BUILD_CONTENT: [edit_event(10, assumes_landed=["b"]), combine_mutations(stack_b_on_a, fund_build(14, "b"))],
     Promise.FRESH_READ: [edit_response("read_change", state="pending"), edit_request("read_change", status=404)],
     Promise.RESPONSE_CONTENT: [
         edit_response("read_change", state="failed"),
         edit_response("read_queue", pending_count=2),
         lambda record: record.exit_statuses.update(b=0),
+        list_in_wrong_order,
     ],
     Promise.BUILD_STATE: [lambda record: record.changes["c"]["builds"][0].update(state="cancelling")],
     Promise.IDEMPOTENT: [
@@ -121,6 +113,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     ],
     Promise.LIST_FILTERS: [
         edit_response("filtered_list", changes=[]),
+        edit_request("filtered_list", subject="state=pending&limit=5", start=41.2, end=41.5, response={"changes": []}),
         edit_request("filtered_list", subject="state=failed&author=other&limit=5"),
         edit_request("filtered_list", subject="target=t&limit=5"),
     ],
@@ -164,6 +157,63 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         fill_queue_before_batch,
     ],
     Promise.FULL_QUEUE: [edit_submission("refused", subject="a"), edit_submission("refused", subject="d")],
+    Promise.URGENT_PAUSE: [edit_event(19, urgent=False), edit_response("read_fix", state="pending")],
+    Promise.URGENT_ORDER: [edit_event(19, change="c")],
+    Promise.STACK_ORDER: [combine_mutations(stack_b_on_a, move_b_ahead)],
+    Promise.CONTROL_VERSION: [
+        edit_request("stale_control", status=200, response={}),
+        edit_request("stale_control", operation="repeated_control"),
+        edit_request("stale_control", operation="unversioned_control", status=200, response={}),
+    ],
+    Promise.CHECK_BEFORE_FAILURE: [
+        edit_event(24, result="failed"),
+        edit_event(23, targets=["other"]),
+        combine_mutations(
+            edit_event(24, type="unknown"), insert_event(33, "build_finished", build="b5", result="passed")
+        ),
+    ],
+    Promise.CHECK_LIMIT: [
+        combine_mutations(*(fund_build(70, "", build=f"b1{index}", kind="mainline_check") for index in range(13)))
+    ],
+    Promise.QUARANTINE: [edit_event(23, kind="probe")],
+    Promise.INCIDENT_RECOVERY: [
+        lambda record: record.final_queue.update(outage={}),
+        lambda record: record.final_queue.update(quarantined_worker_count=1),
+        lambda record: record.final_queue.update(mainline={"health": "broken"}),
+    ],
+    Promise.SANDBOX: [edit_execution(exposures=["cluster/client.yaml"])],
+    Promise.WORKER_TOKEN: [
+        lambda record: record.revocation_times.update(w=25),
+        insert_event(70, "session_opened", worker="w"),
+    ],
+    Promise.SINGLE_USE_TICKET: [lambda record: record.jobs.append(record.jobs[0])],
+    Promise.JOB: [lambda record: record.jobs[0].update(exit_status=3), lambda record: record.jobs[0].update(url="")],
+    Promise.MAX_JOBS: [lambda record: setattr(record, "max_jobs", 3)],
+    Promise.RULES_VERSION: [
+        set_upgrade_time(19),
+        lambda record: record.requests.append(create_request(0, "new_rules", "", 200)),
+        lambda record: record.required_exits.append({"cause": "downgraded", "exit_status": None}),
+    ],
+    Promise.SAME_STATE: [lambda record: record.logged_errors.append("The state digest differs")],
+    Promise.DEAD_COORDINATOR: [lambda record: record.restarts[0].update(is_ready=False)],
+    Promise.MEMBERSHIP: [
+        lambda record: record.memberships[0]["voters"].pop(),
+        lambda record: record.required_exits.append({"cause": "removed", "exit_status": None}),
+    ],
+}
+CONNECTED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.APPROVED_COMMIT: [
+        lambda record: record.pull_requests[0].update(commit=None),
+        lambda record: record.pull_requests[0].update(commit="earlier"),
+        lambda record: record.pull_requests[1].update(commit="b"),
+        lambda record: record.requests.append(create_request(0, "bypass_review", "", 200)),
+    ],
+    Promise.PULL_REQUEST_STATE: [
+        lambda record: record.pull_requests[0].update(is_merged=False),
+        lambda record: record.pull_requests[1].update(has_label=True),
+        lambda record: record.pull_requests[1].update(comments=[]),
+    ],
+    Promise.LINEAR: [lambda record: record.mainline[1]["parents"].reverse()],
 }
 RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.BACKUP: [
@@ -186,6 +236,15 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_execution(files=[]),
         lambda record: record.mainline.append(record.mainline[1]),
     ],
+    Promise.RESTORE_PAUSE: [
+        edit_request("read_restored_queue", response={"event_cursor": 0}),
+        insert_event(70.5, "landing_begun", commit="m2", changes=["b"]),
+    ],
+    Promise.RESTORE_CURSOR: [
+        edit_request("read_old_cursor", status=200, response={"events": []}),
+        edit_request("read_old_cursor", subject="1"),
+        edit_request("read_old_cursor", operation="read_new_cursor"),
+    ],
     # The other promises still apply before the backup and after the restore.
     Promise.DURABLE: [
         edit_response("submit", id="lost"),
@@ -199,20 +258,25 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
 
 class CheckRecordTest(unittest.TestCase):
     def test_correct_records_exercise_and_satisfy_every_promise(self) -> None:
-        results = [check_record(create_record()), check_record(create_restored_record())]
+        results = [
+            check_record(create()) for create in (create_record, create_restored_record, create_connected_record)
+        ]
         for promise in Promise:
             with self.subTest(promise.name):
                 self.assertGreater(sum(result[promise].case_count for result in results), 0)
-                self.assertEqual([result[promise].violations for result in results], [[], []])
+                self.assertEqual([result[promise].violations for result in results], [[], [], []])
 
     def test_every_promise_has_a_mutation(self) -> None:
-        self.assertEqual({*MUTATIONS, *RESTORED_RECORD_MUTATIONS}, set(Promise))
+        self.assertEqual({*MUTATIONS, *RESTORED_RECORD_MUTATIONS, *CONNECTED_RECORD_MUTATIONS}, set(Promise))
 
     def test_mutated_record_violates_its_promise(self) -> None:
         self.assert_mutations_are_rejected(create_record, MUTATIONS)
 
     def test_mutated_restored_record_violates_its_promise(self) -> None:
         self.assert_mutations_are_rejected(create_restored_record, RESTORED_RECORD_MUTATIONS)
+
+    def test_mutated_connected_record_violates_its_promise(self) -> None:
+        self.assert_mutations_are_rejected(create_connected_record, CONNECTED_RECORD_MUTATIONS)
 
     def assert_mutations_are_rejected(
         self, create_correct_record: Callable[[], Record], mutations: dict[Promise, list[Mutation]]
