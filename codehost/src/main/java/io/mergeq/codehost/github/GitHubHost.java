@@ -39,8 +39,11 @@ public final class GitHubHost implements CodeHost {
      * leave most of GitHub's recommended 15 git reads a second to the workers. */
     private static final ReadLimits READ_LIMITS = new ReadLimits(GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), 1);
 
-    private static final int MAX_WRITES_PER_MINUTE = 72;
-    private static final int RESERVED_WRITES_PER_MINUTE = 24;
+    /** A new leader does not know its predecessor's writes. With a short window, both together stay below 80 a minute. */
+private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
+
+private static final int MAX_WRITES_PER_WINDOW = 6;
+    private static final int RESERVED_WRITES_PER_WINDOW = 3;
     private static final int MAX_COMMENTS_PER_HOUR = 400;
 
     /** How long GitHub may take to notice that a pushed merge commit contains a pull request. */
@@ -50,7 +53,7 @@ public final class GitHubHost implements CodeHost {
     private final LandingConfig landing;
     private final GitHubApi api;
     private final GitHubReader reader;
-    private final SlidingWindowLimit writeLimit = new SlidingWindowLimit(MAX_WRITES_PER_MINUTE, Duration.ofMinutes(1));
+    private final SlidingWindowLimit writeLimit = new SlidingWindowLimit(MAX_WRITES_PER_WINDOW, WRITE_WINDOW);
     private final SlidingWindowLimit commentLimit = new SlidingWindowLimit(MAX_COMMENTS_PER_HOUR, Duration.ofHours(1));
     private final LoadingCache<String, Instant> detectionDeadlines = CacheBuilder.newBuilder()
             .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
@@ -119,7 +122,7 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public boolean hasSpareWriteCapacity() {
-        return writeLimit.countRemaining() > RESERVED_WRITES_PER_MINUTE;
+        return writeLimit.countRemaining() > RESERVED_WRITES_PER_WINDOW;
     }
 
     /** Omits the comment beyond the hourly limit. The check run has the same reason and link. */
@@ -141,7 +144,7 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public void retargetPullRequest(long number) {
-        // Landing waits for this write, so it may use the margin between MAX_WRITES_PER_MINUTE and GitHub's limit.
+        // Landing waits for this write, so it may use the margin between writeLimit and GitHub's limit.
         writeLimit.tryAcquire();
         api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
     }
@@ -174,6 +177,6 @@ public final class GitHubHost implements CodeHost {
 
     private static CodeHostException createWriteLimitError() {
         return new CodeHostException(
-                "a write to GitHub is deferred, because " + MAX_WRITES_PER_MINUTE + " were sent in the last minute");
+                "a write to GitHub is deferred, because " + MAX_WRITES_PER_WINDOW + " were sent within " + WRITE_WINDOW.toSeconds() + " s");
     }
 }

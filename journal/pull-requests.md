@@ -1,0 +1,37 @@
+# Taking pull requests from a code host
+
+## The problem
+
+On Gitea, `submit --ref refs/pull/N/head` landed closed, rejected and release-branch pull requests, and left landed ones open. The
+queue's pushes skip the host's rules, and neither Gitea nor GitHub repeats a lost webhook.
+
+## Decisions
+
+The rejected options in this table were reasoned about, not built.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What drives the queue? | A reconciler that compares the current pull request with the queue. Webhooks only schedule a read | A handler per event needs ordering and redelivery, which neither host gives |
+| Where is its state? | In the change: the id `pr-N-ATTEMPT`, and the id of the label event in the payload | A replicated table needs new commands. Without the event id, a new leader cannot tell a failed attempt's label from a retry |
+| What makes it safe? | Reading each pull request again before the intent | Trusting webhooks lands a withdrawn approval after one loss. The cost is that nothing lands while the API is down |
+| Default commit | A merge commit | GitHub cannot show a pushed squash as merged |
+| GitHub reads | GraphQL, 25 pull requests a query, every 3 s | REST allows 4 requests per pull request at peak, which one read uses up |
+| Gitea account | A repository administrator | A writer was built first. It cannot see the allowlist for approvals or the rule for review requests |
+
+## What failed
+
+- Webhooks were filtered by the labels in their payload. After `PUT /labels`, Gitea lists the old labels, so nothing was queued until the next
+  poll. A test with a poll interval of an hour found it.
+- A batch of GitHub submissions fetched at once. In `GitHubIT`, the test server refused 28 git reads for exceeding 15 a second. With 2 submissions
+  a second it refused 3, and with 1 a second it refused 0, 0 and 1 in three runs. **This is not solved:** workers and coordinators fetch independently,
+  and nothing bounds their sum. A run of 651 pull requests had 45 refusals, and no verdict was affected. Workers that fetch from a mirror would avoid it.
+- The client allowed 72 writes in any minute. In that run, 12 writes were refused for exceeding 80, at about the time of a leader kill: a new leader
+  starts with an empty window. The window is now 6 writes in 5 s. Only `GitHubIT` has been run since.
+- Opening 19 pull requests at once made one of the test's own requests to Gitea time out, probably on SQLite's write lock. The fixture now opens them one at a time.
+
+## Delays
+
+All runs shared 32 cores with other work. At a mean load of 75, without faults, label to queued took 1.3 s at p50 and 7.4 s at p99, and passed build to shown
+as merged 3.7 s and 25.5 s. The goals for p99 are 3 s and 10 s. In a later run Gitea's own log showed pushes of 0.7 s at p50 and up to 11.6 s, and reads of one pull
+request of 50 ms and up to 5 s, so the machine's load probably explains the tails. After the first run, the test Gitea got an in-memory webhook queue, on the guess that its default
+queue is polled slowly while idle. That gain has not been measured.
