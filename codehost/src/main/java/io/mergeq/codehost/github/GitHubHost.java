@@ -40,9 +40,9 @@ public final class GitHubHost implements CodeHost {
     private static final ReadLimits READ_LIMITS = new ReadLimits(GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), 1);
 
     /** A new leader does not know its predecessor's writes. With a short window, both together stay below 80 a minute. */
-private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
+    private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
 
-private static final int MAX_WRITES_PER_WINDOW = 6;
+    private static final int MAX_WRITES_PER_WINDOW = 6;
     private static final int RESERVED_WRITES_PER_WINDOW = 3;
     private static final int MAX_COMMENTS_PER_HOUR = 400;
 
@@ -176,7 +176,7 @@ private static final int MAX_WRITES_PER_WINDOW = 6;
     }
 
     private static CodeHostException createWriteLimitError() {
-        return new CodeHostException(
-                "a write to GitHub is deferred, because " + MAX_WRITES_PER_WINDOW + " were sent within " + WRITE_WINDOW.toSeconds() + " s");
+        return new CodeHostException("a write to GitHub is deferred, because " + MAX_WRITES_PER_WINDOW
+                + " were sent within " + WRITE_WINDOW.toSeconds() + " s");
     }
 }
