@@ -148,10 +148,10 @@ public record PlannerParameters(
             /* maxLateFalseRejectionProbability= */ 0.1,
             /* maxVerdictDelay= */ 2,
             /* maxIntermittentOdds= */ 0.3,
-            /* intermittentPrior= */ 0.0003,
-            /* intermittentGain= */ 1.5,
+            /* intermittentPrior= */ 0.0002,
+            /* intermittentGain= */ 1.8,
             /* flakyTargetShare= */ 0.05,
             /* timingExponent= */ 1,
             /* defectSpreadShare= */ 0.27,
-            /* opaqueSpreadShare= */ 0.63);
+            /* opaqueSpreadShare= */ 0.85);
 }

@@ -57,7 +57,9 @@ public final class AdaptivePlanner implements Planner {
         if (!prepared) {
             return roundTimeMs;
         }
-        return tracker.hasHeads() ? roundTimeMs + tracker.getEvaluator().getIdleIntervalMs() : Long.MAX_VALUE;
+        return tracker.hasPendingChanges()
+                ? roundTimeMs + tracker.getEvaluator().getIdleIntervalMs()
+                : Long.MAX_VALUE;
     }
 
     @Override

@@ -129,7 +129,7 @@ final class BuildValuation {
                     : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
         // A hedge is needed if every running build flakes, or to confirm the first failure of an unsound head.
-        double flakeNeed = parameters.flakeWeight();
+        double flakeNeed = parameters.flakeWeight() * (1 + soundProbability) / 2;
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {
             flakeNeed *= flakeProbability * path.missingPassCount;
         }

@@ -15,10 +15,17 @@ import java.util.SplittableRandom;
  * @param inclusionProbability the probability with which the probe includes each eligible dependency
  * @param clarity the probability that no included dependency fails the probe
  * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
- * @param pooledValue the expected number of conflicts among the included dependencies
+ * @param pooledValue the expected information rate of the conflicts among the included dependencies that no running
+ *     build will locate
  */
 record ProbeDesign(double inclusionProbability, double clarity, double conflictCoverage, double pooledValue) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
+
+    /** A head with more blame needs a clear result of its own, like one that has had no probe. */
+    private static final double MAX_UNSUSPECTED_BLAME = 0.1;
+
+    /** The share of a stack parent's risk of not landing that is expected to affect one probe. */
+    private static final double PARENT_RISK_SHARE = 0.1;
 
     static ProbeDesign of(Head head, Head[] dependencies, PlannerParameters parameters) {
         double singleRisk = 0;
@@ -42,13 +49,10 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
         if (eligibleCount == 0) {
             return ALONE;
         }
-        // The solution of share * singleRisk + share^2 * pairRisk = maxProbeRisk.
-        double root = Math.sqrt(singleRisk * singleRisk
-                + 4
-                        * pairRisk
-                        * (head.finishedProbeCount == 0 || head.blame > 0.1
-                                ? parameters.maxFirstProbeRisk()
-                                : parameters.maxProbeRisk()));
+        boolean needsOwnResult = head.finishedProbeCount == 0 || head.blame > MAX_UNSUSPECTED_BLAME;
+        double maxRisk = needsOwnResult ? parameters.maxFirstProbeRisk() : parameters.maxProbeRisk();
+        // The solution of share * singleRisk + share^2 * pairRisk = maxRisk.
+        double root = Math.sqrt(singleRisk * singleRisk + 4 * pairRisk * maxRisk);
         double share = Bounds.min(1, (root - singleRisk) / (2 * pairRisk));
         double untestedCount =
                 head.belief.getUntestedConflictShare() * (dependencies.length + head.landedDependencyCount);
@@ -84,6 +88,8 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
         }
         return dependency.parent == null
                 ? risk
-                : risk + dependency.parent.defectRisk + (1 - dependency.parent.getLandProbability()) / 10;
+                : risk
+                        + dependency.parent.defectRisk
+                        + (1 - dependency.parent.getLandProbability()) * PARENT_RISK_SHARE;
     }
 }

@@ -64,7 +64,7 @@ final class QueueTracker implements QueueObserver {
         return evaluator;
     }
 
-    boolean hasHeads() {
+    boolean hasPendingChanges() {
         return !queue.getPendingChanges().isEmpty();
     }
 

@@ -140,8 +140,8 @@ final class GroupSampler {
             suspicion.involvement += probability;
             suspicion.conflictBlame += cause.kind == Cause.Kind.CONFLICT ? blame : 0;
             suspicion.intermittentBlame += cause.kind == Cause.Kind.INTERMITTENT ? blame : 0;
-            if (probability > suspicion.bestCauseWeight) {
-                suspicion.bestCauseWeight = probability;
+            if (probability > suspicion.likeliestCauseProbability) {
+                suspicion.likeliestCauseProbability = probability;
                 suspicion.explainedFailures = cause.failureMask;
             }
         }

@@ -11,10 +11,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +23,8 @@ import org.jspecify.annotations.Nullable;
  * exercised, for every change in its tree, even if its path is later refuted. A failed build joins a
  * {@link FailureGroup}, whose posterior says which remaining cause, or a flake, explains it.
  *
- * <p>Each build result adds a fixed amount of work credit, and a large group is solved only while there is credit or at
- * {@link #refreshGroups}. So the work per build does not depend on how many builds fail on one target.
  */
 public final class OutcomeModel {
-    private static final long CREDIT_PER_RESULT = 20_000;
-    private static final long MAX_CREDIT = 100 * CREDIT_PER_RESULT;
 
     /** Keeps the product of 64 flake probabilities in the range of a double. */
     private static final double MIN_FLAKE_PROBABILITY = 3e-5;
@@ -48,16 +42,12 @@ public final class OutcomeModel {
     private final FailurePriors priors;
     private final PlannerParameters parameters;
     private final TargetRank targets = new TargetRank();
-    private final Set<FailureGroup> groups = new LinkedHashSet<>();
-    private final Set<FailureGroup> dueGroups = new LinkedHashSet<>();
-
-    /** The outdated groups that wait for credit. */
-    private final Set<FailureGroup> deferredGroups = new LinkedHashSet<>();
+    private final GroupSchedule groups;
 
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
     private long addedCount;
     private long size;
-    private long credit = MAX_CREDIT;
+
     private long workCount;
 
     /**
@@ -70,6 +60,7 @@ public final class OutcomeModel {
     public OutcomeModel(FailurePriors priors, PlannerParameters parameters) {
         this.priors = priors;
         this.parameters = parameters;
+        this.groups = new GroupSchedule(priors, parameters, targets);
     }
 
     /** Adds {@code change}, after all of its dependencies. {@code mainlineLength} changes have landed. */
@@ -137,7 +128,7 @@ public final class OutcomeModel {
 
     /** Returns the number of elementary steps taken so far. */
     public long getWorkCount() {
-        return workCount;
+        return workCount + groups.getWorkCount();
     }
 
     public void removeLandedChange(ChangeBelief change, long mainlineIndex) {
@@ -148,12 +139,10 @@ public final class OutcomeModel {
     /** Removes a change that has failed, was cancelled or is held, after build {@code lastBuildId} was funded. */
     public void discardChange(ChangeBelief change, long lastBuildId) {
         change.lastBuildId = lastBuildId;
-        for (Set<FailureGroup> outdated : List.of(dueGroups, deferredGroups)) {
-            outdated.stream().filter(FailureGroup::hasUnsolvedFailures).toList().forEach(this::solveGroup);
-        }
+        groups.solveNewFailures(/* includesDeferred= */ true);
         for (Suspicion suspicion : change.suspicions) {
             FailureGroup group = suspicion.group;
-            if (suspicion.bestCauseWeight > MIN_EXPLAINING_PROBABILITY) {
+            if (suspicion.likeliestCauseProbability > MIN_EXPLAINING_PROBABILITY) {
                 group.removeFailures(suspicion.explainedFailures);
             }
             change.entries.stream()
@@ -164,7 +153,7 @@ public final class OutcomeModel {
     }
 
     public void observePass(BuildTree tree) {
-        addCredit();
+        groups.addCredit();
         List<ChangeBelief> suspects = new ArrayList<>();
         for (TargetEntry headEntry : tree.head.entries) {
             TargetState target = headEntry.target;
@@ -190,15 +179,19 @@ public final class OutcomeModel {
             for (Suspicion suspicion : suspect.suspicions) {
                 TargetState target = suspicion.group.target;
                 if (target == null || tree.head.spec.affectsTarget(target.name)) {
-                    observeEvidence(suspicion.group);
+                    groups.observeEvidence(suspicion.group);
                 }
             }
         }
     }
 
-    /** Adds a failed build, every included change of which is pending or landed. */
+    /**
+     * Adds a failed build, every included change of which is pending or landed.
+     *
+     * @param flakeFactor how many times likelier the build's duration is for a flake than for a real failure
+     */
     public void observeFailure(BuildTree tree, List<String> failedTargets, double flakeFactor) {
-        addCredit();
+        groups.addCredit();
         ChangeBelief head = tree.head;
         head.flakePrior = priors.getFlakeProbability(head.spec);
         // Of several failed targets, the one with the fewest changes has the fewest suspects.
@@ -211,7 +204,6 @@ public final class OutcomeModel {
         FailureGroup group = named == null ? findLikeliestGroup(tree) : named.group;
         if (group == null) {
             group = new FailureGroup(named);
-            groups.add(group);
         }
         List<TargetState> suspected =
                 head.entries.stream().map(entry -> entry.target).toList();
@@ -225,30 +217,23 @@ public final class OutcomeModel {
         }
         group.addFailure(new FailureGroup.Failure(
                 tree, suspected, Math.max(MIN_FLAKE_PROBABILITY, flakeProbability * flakeFactor)));
-        observeEvidence(group);
+        groups.observeEvidence(group);
     }
 
     /** Removes the failures of the builds of {@code head} that {@code filter} selects, because no change caused them. */
     public void discardFailures(ChangeBelief head, Predicate<BuildId> filter) {
-        removeFailures(tree -> tree.head == head && filter.test(tree.buildId));
+        groups.removeFailures(tree -> tree.head == head && filter.test(tree.buildId));
     }
 
     /** Makes the groups due that may be outdated, and removes the failures of resolved heads funded before {@code expiryMs}. */
     public void refreshGroups(long expiryMs) {
-        removeFailures(tree -> tree.head.isRemoved() && tree.fundedAtMs < expiryMs);
-        groups.stream().filter(FailureGroup::hasLikelyConflict).forEach(dueGroups::add);
-        dueGroups.addAll(deferredGroups);
-        deferredGroups.clear();
+        groups.removeFailures(tree -> tree.head.isRemoved() && tree.fundedAtMs < expiryMs);
+        groups.refreshGroups();
     }
 
     /** Solves one outdated group, and returns false if none is due. */
     public boolean solveNextGroup() {
-        Set<FailureGroup> source = dueGroups.isEmpty() && credit > 0 ? deferredGroups : dueGroups;
-        if (source.isEmpty()) {
-            return false;
-        }
-        solveGroup(source.iterator().next());
-        return true;
+        return groups.solveNextGroup();
     }
 
     /** Returns a pending change whose probabilities have changed since it was last returned, or null. */
@@ -263,61 +248,15 @@ public final class OutcomeModel {
     }
 
     private void removeChange(ChangeBelief change) {
-        change.suspicions.forEach(suspicion -> observeEvidence(suspicion.group));
+        change.suspicions.forEach(suspicion -> groups.observeEvidence(suspicion.group));
         targets.removeChange(change);
         size -= change.size;
         change.markRemoved();
     }
 
-    private void removeFailures(Predicate<BuildTree> filter) {
-        for (FailureGroup group : groups) {
-            workCount += group.failures.size();
-            if (group.removeFailures(filter)) {
-                observeEvidence(group);
-            }
-        }
-    }
-
-    private void addCredit() {
-        credit = Math.min(MAX_CREDIT, credit + CREDIT_PER_RESULT);
-    }
-
-    private void observeEvidence(FailureGroup group) {
-        group.hasNewEvidence = true;
-        scheduleGroup(group);
-    }
-
-    private void scheduleGroup(FailureGroup group) {
-        (group.workCount > CREDIT_PER_RESULT ? deferredGroups : dueGroups).add(group);
-    }
-
-    private void solveGroup(FailureGroup group) {
-        dueGroups.remove(group);
-        deferredGroups.remove(group);
-        // Only new evidence propagates to other groups, so groups cannot update each other without end.
-        boolean propagates = group.hasNewEvidence;
-        group.hasNewEvidence = false;
-        group.solveGroup(priors, parameters, change -> {
-            if (propagates) {
-                change.suspicions.forEach(suspicion -> scheduleGroup(suspicion.group));
-            }
-        });
-        if (group.hasUnsolvedFailures()) {
-            FailureGroup overflow = group.splitOffOverflow();
-            groups.add(overflow);
-            observeEvidence(overflow);
-        }
-        workCount += group.workCount;
-        credit = Math.max(-MAX_CREDIT, credit - group.workCount);
-        if (group.failures.isEmpty() && groups.remove(group) && group.target != null && group.target.group == group) {
-            group.target.group = null;
-            targets.removeIfUnused(group.target);
-        }
-    }
-
     /** Returns the group whose suspects most likely caused a failure that names no target, or null. */
     private @Nullable FailureGroup findLikeliestGroup(BuildTree tree) {
-        dueGroups.stream().filter(FailureGroup::hasUnsolvedFailures).toList().forEach(this::solveGroup);
+        groups.solveNewFailures(/* includesDeferred= */ false);
         Map<FailureGroup, Double> risks = new LinkedHashMap<>();
         double totalRisk = tree.head.flakePrior;
         List<ChangeBelief> changes = new ArrayList<>();

@@ -26,13 +26,13 @@ final class Suspicion {
     /** The failures that the change's likeliest cause explains. */
     long explainedFailures;
 
+    double likeliestCauseProbability;
+
     // Temporary storage of GroupSampler.
     long explainableFailures;
 
     @Nullable
     Cause realCause;
-
-    double bestCauseWeight;
 
     Suspicion(ChangeBelief change, FailureGroup group, double priorFactor) {
         this.change = change;

@@ -8,7 +8,6 @@ import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /** Learns how long builds take, and how well one build of a change predicts the duration of its next. */
 public final class DurationPrior {
@@ -70,14 +69,14 @@ public final class DurationPrior {
         return failureTiming.getFlakeRatio(failure, change.getBuildRecords(), getMeanMs());
     }
 
-    /** A landed change's failure was a flake if its assumptions held, and probably a dependency's fault otherwise. */
+    /** A failure whose assumptions held was a flake if its head landed, and a real failure if its head failed. */
     private void learnFailureTiming(ChangeOutcome outcome) {
         for (BuildRecord build : outcome.builds()) {
-            if (build.result() == BuildResult.FAILED && FailurePriors.isConclusive(build) && meanMs.getMean() > 0) {
-                boolean isFlake = outcome.isLanded() && !build.isContradicted();
-                if (isFlake || !build.isContradicted()) {
-                    failureTiming.learnFailure(build, outcome.builds(), getMeanMs(), isFlake);
-                }
+            if (build.result() == BuildResult.FAILED
+                    && FailurePriors.isConclusive(build)
+                    && !build.isContradicted()
+                    && meanMs.getMean() > 0) {
+                failureTiming.learnFailure(build, outcome.builds(), getMeanMs(), outcome.isLanded());
             }
         }
     }
@@ -110,7 +109,6 @@ public final class DurationPrior {
     }
 
     private static double getDurationMs(BuildRecord build) {
-        long finishedAtMs = Objects.requireNonNull(build.completion()).finishedAtMs();
-        return (double) Math.max(1, finishedAtMs - build.spec().fundedAtMs());
+        return (double) Math.max(1, build.getDurationMs());
     }
 }

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** The probabilities, before any build of a change, that it is defective, that a build flakes, or that it is withdrawn. */
 public final class FailurePriors {
+    /** About this share of changes seem to have an intermittent defect even where none has one. */
+    private static final double MISATTRIBUTED_RATE = 2e-4;
+
     private final RateModel defects = new RateModel(0.07);
     private final RateModel flakes = new RateModel(0.03);
     private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
@@ -68,7 +71,7 @@ public final class FailurePriors {
 
     /** Returns the share of changes that fail a build through an intermittent defect. */
     public double getIntermittentProbability() {
-        return intermittentRate.getMean();
+        return Math.max(0, intermittentRate.getMean() - MISATTRIBUTED_RATE);
     }
 
     public double getFlakeProbability(ChangeSpec change) {

@@ -18,6 +18,9 @@ final class FailureTiming {
     /** Builds that fail unusually early or late may still be flakes. */
     private static final double MIN_RATIO = 0.1;
 
+    /** Shares that differ by less than this factor are taken as equal, because they rest on few samples. */
+    private static final double NOISE_FACTOR = 2;
+
     private final MovingAverage[] flakeShares = new MovingAverage[BIN_COUNT];
     private final MovingAverage[] defectShares = new MovingAverage[BIN_COUNT];
 
@@ -40,9 +43,10 @@ final class FailureTiming {
     /** Returns how many times likelier the time of {@code failure} is for a flake than for a real failure. */
     double getFlakeRatio(BuildRecord failure, List<BuildRecord> builds, double meanMs) {
         int bin = findBin(failure, builds, meanMs);
-        return Math.max(
-                MIN_RATIO,
-                Math.min(1 / MIN_RATIO, (flakeShares[bin].getMean() + 1e-3) / (defectShares[bin].getMean() + 1e-3)));
+        double ratio = (flakeShares[bin].getMean() + 1e-3) / (defectShares[bin].getMean() + 1e-3);
+        return ratio > 1 / NOISE_FACTOR && ratio < NOISE_FACTOR
+                ? 1
+                : Math.max(MIN_RATIO, Math.min(1 / MIN_RATIO, ratio));
     }
 
     private static int findBin(BuildRecord failure, List<BuildRecord> builds, double meanMs) {

@@ -1,4 +1,4 @@
-/** Rates and durations learned from final changes. They are a pure function of the sequence of outcomes. */
+/** Rates and durations learned from final changes. */
 @NullMarked
 package io.mergeq.planner.prior;
 
