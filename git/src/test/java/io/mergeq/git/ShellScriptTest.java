@@ -11,6 +11,9 @@ class ShellScriptTest {
             strings = {
                 "false\ntrue",
                 "false; true",
+                "false | tee /dev/null",
+                "false | cat\ntrue",
+                "! yes | grep -q y\ntrue",
                 "false\r\ntrue\r\n",
                 "false && true\ntrue",
                 "! true\ntrue",
@@ -24,6 +27,9 @@ class ShellScriptTest {
     @ValueSource(
             strings = {
                 "false || true\ntrue",
+                "yes | head -n 1",
+                "echo a | grep b | cat",
+                "set +o pipefail; false | true",
                 "[ -f /nonexistent ] && exit 1\ntrue",
                 "echo a | grep -q b && false\ntrue",
                 "set +e\nfalse && true\ntest $? = 1",
@@ -37,7 +43,7 @@ class ShellScriptTest {
     }
 
     private static int runCommand(String command) throws Exception {
-        return new ProcessBuilder("/bin/sh", "-c", ShellScript.createScript(command))
+        return new ProcessBuilder("bash", "--posix", "-c", ShellScript.createScript(command))
                 .start()
                 .waitFor();
     }

@@ -36,7 +36,7 @@ public final class RepeatedCommand {
      */
     private static final String LOOP_SCRIPT = """
             while read -r _ && files=$(mktemp -d); do
-              sh -c "$1" </dev/null >"$files/output" 2>"$files/errors"
+              bash --posix -c "$1" </dev/null >"$files/output" 2>"$files/errors"
               printf %9d $?
               find "$PWD" -type d ! -perm -700 -exec chmod u+rwx {} ';'
               head -c "$2" "$files/output" >"$files/1"

@@ -53,7 +53,7 @@ final class Watchdog {
         // In a session of its own, the command can signal its process group without reaching the watchdog.
         List<String> words = new ArrayList<>(List.of("/bin/sh", "-c", "exec setsid \"$@\" </dev/null >&2", "sh"));
         words.addAll(sandboxPrefix);
-        words.addAll(List.of("/bin/sh", "-c", ": >\"$1\" && exec /bin/sh \"$0\"", arguments[3], arguments[4]));
+        words.addAll(List.of("/bin/sh", "-c", ": >\"$1\" && exec bash --posix \"$0\"", arguments[3], arguments[4]));
         ProcessBuilder command = new ProcessBuilder(words)
                 .directory(new File(arguments[2]))
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
