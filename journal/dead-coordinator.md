@@ -52,6 +52,11 @@ nodes, but not modelled. My first restart simulation skipped the joint step by m
 | A sole voter elects itself without any request, so the gate's filter never sees it | The vote storage refuses its own vote |
 | `resetPeers` also changes the configuration that the log reports, so other survivors would not follow | The node's field is replaced instead |
 
+Under heavy CPU load, the audit once saw a learner that never caught up: the leader released its snapshot reader, the download
+failed, and no second one began in 70 s. I did not reproduce the interleaving. From the source, a failed heartbeat resets the
+replicator's state during an installation, after which the next installation throws before any timer is set. `ReplicatorWatchdog`
+replaces a replicator whose peer answers but has not advanced for 10 s. That would not cure a stall on the learner's side.
+
 ## Addresses and recovery
 Addresses inside the peer id would have made a new address a new member. Each process announces its own instead, and `peers` takes
 precedence, which keeps proxies and existing files working. A removed id gets an incarnation that no process can exceed.

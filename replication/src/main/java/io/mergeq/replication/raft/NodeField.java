@@ -5,13 +5,14 @@ import java.lang.reflect.Field;
 import java.util.Objects;
 import org.apache.commons.lang3.reflect.FieldUtils;
 
-/** The private fields of SOFAJRaft's node that {@link RaftNode} uses. */
+/** The private fields of SOFAJRaft's node that this package uses. */
 enum NodeField {
     BALLOT_BOX("ballotBox"),
     CONFIGURATION("conf"),
     CURRENT_TERM("currTerm"),
     LAST_LEADER_CONTACT_MS("lastLeaderTimestamp"),
     LOG_MANAGER("logManager"),
+    REPLICATOR_GROUP("replicatorGroup"),
     SNAPSHOT_EXECUTOR("snapshotExecutor");
 
     @SuppressWarnings("ImmutableEnumChecker") // It is never modified after its construction.

@@ -104,9 +104,11 @@ public final class RaftLogFactory {
                         recovery,
                         adapter::reportReadiness));
         tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
+        ReplicatorWatchdog watchdog = new ReplicatorWatchdog(node, scheduler);
         tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {
             if (gate.hasBound()) {
                 PollingRound round = poller.createRound(poller.pollPeers().responses());
+                watchdog.observeRound(round);
                 members.observeRound(round);
                 clusterRecovery.observeRound(round);
             }

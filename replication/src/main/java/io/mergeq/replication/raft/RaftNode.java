@@ -272,7 +272,7 @@ final class RaftNode extends NodeImpl {
         }
     }
 
-    private <T> T writeLocked(Supplier<T> writer) {
+    <T> T writeLocked(Supplier<T> writer) {
         writeLock.lock();
         try {
             return writer.get();

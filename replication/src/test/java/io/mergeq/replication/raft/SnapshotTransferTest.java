@@ -2,9 +2,12 @@ package io.mergeq.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest extends ClusterFixture {
@@ -27,6 +30,24 @@ class SnapshotTransferTest extends ClusterFixture {
 
         cluster.assertConsistent();
         cluster.commitUntilSnapshot();
+    }
+
+    @Test
+    void learnerCatchesUpAfterItsReplicatorHasStoppedSending() throws IOException, IllegalAccessException {
+        String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
+        cluster.stopNode(learnerId);
+        TestCluster.waitUntil(() ->
+                !cluster.waitForLeader().log().getMembership().getAllVoterIds().contains(learnerId));
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        RaftNode leader =
+                (RaftNode) FieldUtils.readField(cluster.waitForLeader().log(), "node", true);
+        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(leader);
+        assertThat(replicators.stopReplicator(leader.listLearners().get(0))).isTrue();
+
+        cluster.startAllNodes();
+
+        cluster.assertConsistent();
     }
 
     @Test

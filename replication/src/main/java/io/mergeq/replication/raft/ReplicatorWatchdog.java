@@ -1,0 +1,74 @@
+package io.mergeq.replication.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.core.ReplicatorType;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the leader's replicator for a peer that answers polls, is behind, and receives nothing. SOFAJRaft's replicator
+ * can stop sending after a failed snapshot installation, and is otherwise replaced only by an election.
+ */
+final class ReplicatorWatchdog {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatorWatchdog.class);
+    private static final long STALL_TIMEOUT_MS = 10_000;
+
+    private record Stall(LogPosition position, long sinceMs) {}
+
+    private final RaftNode node;
+    private final SnapshotScheduler scheduler;
+    private final Map<String, Stall> stalls = new HashMap<>();
+
+    ReplicatorWatchdog(RaftNode node, SnapshotScheduler scheduler) {
+        this.node = node;
+        this.scheduler = scheduler;
+    }
+
+    /** Calls must not overlap. */
+    void observeRound(PollingRound round) {
+        PeerState leader = round.ownState();
+        Map<String, PeerState> laggingPeers = leader.leading() && !scheduler.isDownloadActive()
+                ? Maps.filterValues(
+                        round.peerStates(), peer -> !peer.logPosition().isAtLeast(leader.logPosition()))
+                : Map.of();
+        stalls.keySet().retainAll(laggingPeers.keySet());
+        long nowMs = Utils.monotonicMs();
+        laggingPeers.forEach((peerId, peer) -> {
+            Stall stall = stalls.merge(
+                    peerId,
+                    new Stall(peer.logPosition(), nowMs),
+                    (known, current) -> known.position().equals(current.position()) ? known : current);
+            if (nowMs - stall.sinceMs() >= STALL_TIMEOUT_MS && restartReplicator(peerId)) {
+                LOG.warn(
+                        "Restarted the replication to {}, whose log has stayed at index {}",
+                        peerId,
+                        stall.position().index());
+                stalls.remove(peerId);
+            }
+        });
+    }
+
+    /** Returns false if this node no longer leads, or {@code peerId} is no member. */
+    private boolean restartReplicator(String peerId) {
+        return node.writeLocked(() -> node.isLeader(false)
+                && (restartReplicator(peerId, node.listPeers(), ReplicatorType.Follower)
+                        || restartReplicator(peerId, node.listLearners(), ReplicatorType.Learner)));
+    }
+
+    private boolean restartReplicator(String peerId, List<PeerId> peers, ReplicatorType type) {
+        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(node);
+        for (PeerId peer : peers) {
+            if (peer.getIp().equals(peerId)) {
+                replicators.stopReplicator(peer);
+                return replicators.addReplicator(peer, type);
+            }
+        }
+        return false;
+    }
+}
