@@ -15,11 +15,11 @@ import java.io.IOException;
  * A file of log entries with their results, as compressed JSON Lines. Each line has an {@code entry} in Base64, and the
  * {@code rejections} and public {@code events} that it gave. An empty object starts a new queue.
  */
-final class GoldenLog {
+public final class GoldenLog {
     private QueueStore store = QueueStore.createInMemory();
 
     /** Applies the entry of {@code line}, and returns that line with this release's results. */
-    ObjectNode replayLine(JsonNode line) throws IOException {
+    public ObjectNode replayLine(JsonNode line) throws IOException {
         ObjectNode result = ApiJson.MAPPER.createObjectNode();
         if (line.isEmpty()) {
             store = QueueStore.createInMemory();

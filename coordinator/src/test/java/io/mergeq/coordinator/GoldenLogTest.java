@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The log stores commands, so they must keep their results. The file of a released rules version is never regenerated. */
 class GoldenLogTest {
     static IntStream listRulesVersions() {
-        return IntStream.rangeClosed(RulesVersion.V1, RulesVersion.V1);
+        return IntStream.rangeClosed(RulesVersion.V1, RulesVersion.LATEST);
     }
 
     @ParameterizedTest

@@ -40,12 +40,20 @@ final class Simulation {
 
     /** Runs {@code seed}, and throws an {@link AssertionError} that names it if an invariant is violated. */
     static Result runSeed(long seed, boolean usesGit, Consumer<String> traceConsumer) {
+        return runSeed(seed, usesGit, traceConsumer, entry -> {});
+    }
+
+    /** Also passes the committed log of a successful run to {@code entryConsumer}. */
+    static Result runSeed(long seed, boolean usesGit, Consumer<String> traceConsumer, Consumer<byte[]> entryConsumer) {
         Environment environment = new Environment(seed, traceConsumer);
         try {
             Path directory = Files.createTempDirectory("mergeq-simulation");
             Simulation simulation = new Simulation(environment, directory, usesGit);
             try {
-                return simulation.runPhases();
+                Result result = simulation.runPhases();
+                simulation.cluster.consensus.committedEntries.forEach(
+                        entry -> entryConsumer.accept(entry.data().toByteArray()));
+                return result;
             } finally {
                 simulation.cluster.coroutines.forEach(Coroutine::close);
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
