@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  */
 final class BatchedRead<K, V> implements AutoCloseable {
     private static final int PAUSE_TO_WORK_RATIO = 3;
-    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long MAX_PAUSE_NANOS = Duration.ofMillis(120).toNanos();
     /** A batch of up to this many requests is followed by no pause, so that light load adds no latency. */
     private static final int MAX_UNPAUSED_BATCH_SIZE = 2;
 

@@ -1,5 +1,9 @@
 package io.mergeq.coordinator.http;
 
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.compression.Gzip;
+import java.util.zip.Deflater;
+
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HttpResponseException;
 import io.mergeq.api.ApiLimits;
@@ -26,6 +30,7 @@ final class ServerSettings {
         settings.startup.showOldJavalinVersionWarning = false;
         settings.startup.startupWatcherEnabled = false;
         settings.http.prefer405over404 = true;
+settings.http.compressionStrategy = new CompressionStrategy(null, new Gzip(Deflater.BEST_SPEED), null);
         QueuedThreadPool threadPool = new QueuedThreadPool(2 * ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
         threadPool.setName("http");
         settings.jetty.threadPool = threadPool;
@@ -36,7 +41,9 @@ final class ServerSettings {
     }
 
     private static ServerConnector createConnector(Server server, HttpConfiguration http, CoordinatorConfig config) {
-        SslContextFactory.Server tls = null;
+        // Jetty would allocate a cache of about 100 KB for each of the thousands of open connections.
+http.setHeaderCacheSize(0);
+SslContextFactory.Server tls = null;
         if (config.tls().isPresent()) {
             tls = new SslContextFactory.Server();
             tls.setSslContext(config.tls().get().createSslContext());
