@@ -1,5 +1,7 @@
 package io.mergeq.cli.client;
 
+import io.mergeq.api.ErrorCode;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
@@ -47,7 +49,7 @@ public final class EventsCommand implements Callable<Integer> {
     public Integer call() {
         QueueClient client = clientOptions.createClient();
         long lastCursor = client.getQueueSummary().eventCursor();
-        long cursor = firstCursor == null ? Math.max(0, lastCursor - DEFAULT_EVENT_COUNT) : firstCursor;
+        long cursor = firstCursor == null ? findDefaultCursor(client, lastCursor) : firstCursor;
         OptionChecks.checkRange("--cursor", (double) cursor, 0, (double) lastCursor);
         // An error on standard output means that the reader of a pipe has exited.
         while ((follow || cursor < lastCursor) && !output.getWriter().checkError()) {
@@ -80,4 +82,14 @@ public final class EventsCommand implements Callable<Integer> {
         EventText text = EventText.fromJson(event);
         return cursor + " " + text.time() + " " + text.type() + " " + text.details();
     }
+
+private static long findDefaultCursor(QueueClient client, long lastCursor) {
+ long cursor = Math.max(0, lastCursor - DEFAULT_EVENT_COUNT);
+ try { client.getEvents(cursor, 1, Duration.ZERO); return cursor; }
+ catch (ApiException e) {
+  if (e.getCode() != ErrorCode.CURSOR_EXPIRED) { throw e; }
+  // The cursors of a restored log start above 0, and this log has fewer events than the default count.
+  return 0;
+ }
+}
 }
