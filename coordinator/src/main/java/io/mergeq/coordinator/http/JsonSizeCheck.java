@@ -15,7 +15,7 @@ import java.util.Objects;
 
 /** Enforces the limits on the size of a JSON request while it reads the tokens, in constant memory. */
 record JsonSizeCheck(int maxTargetCount) {
-    /** Above the limit of every field, so that a field's own check gives the usual error. */
+    /** Bounds the buffer for one string. It exceeds the limit of every field. */
     private static final int MAX_STRING_LENGTH = 100_000;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
@@ -40,12 +40,25 @@ record JsonSizeCheck(int maxTargetCount) {
                             parser.getParsingContext(),
                             "is too long: it has more than " + MAX_STRING_LENGTH + " characters");
                 }
+if (token == JsonToken.VALUE_STRING) { checkString(parser); }
             }
         }
         return tokenCount;
     }
 
-    private void checkContainer(JsonStreamContext container) {
+    private static void checkString(JsonParser parser) throws IOException {
+ JsonStreamContext context = parser.getParsingContext();
+ int maxLength = switch (Objects.toString((context.inArray() ? context.getParent() : context).getCurrentName(), "")) {
+  case "id", "parent" -> ApiLimits.MAX_ID_LENGTH;
+  case "author" -> ApiLimits.MAX_AUTHOR_LENGTH;
+  case "title" -> ApiLimits.MAX_TITLE_LENGTH;
+  case "targets" -> ApiLimits.MAX_TARGET_LENGTH;
+  default -> MAX_STRING_LENGTH;
+ };
+ if (parser.getTextLength() > maxLength) { throw createError(context, "must have at most " + maxLength + " characters, got " + parser.getTextLength()); }
+}
+
+private void checkContainer(JsonStreamContext container) {
         if (container.inRoot()) {
             return;
         }
