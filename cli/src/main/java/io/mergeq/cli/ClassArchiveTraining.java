@@ -28,7 +28,7 @@ public final class ClassArchiveTraining {
     private static final String RESPONSE = """
             {"id": "a", "state": "pending", "title": "", "targets": [], "dependencies": [], "pending_count": 1,
              "changes": [{"id": "a", "state": "pending"}],
-             "builds": [{"id": "b1", "kind": "probe", "state": "running", "failed_targets": [],
+             "builds": [{"id": "b1", "kind": "probe", "state": "running", "worker": "w", "failed_targets": [],
                          "assumes_landed": [], "assumes_not_landed": []}]}
             """;
 

@@ -1,10 +1,9 @@
 package io.mergeq.cli.client;
 
-import io.mergeq.api.ErrorCode;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiJson;
+import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.events.LogEntry;
@@ -83,13 +82,17 @@ public final class EventsCommand implements Callable<Integer> {
         return cursor + " " + text.time() + " " + text.type() + " " + text.details();
     }
 
-private static long findDefaultCursor(QueueClient client, long lastCursor) {
- long cursor = Math.max(0, lastCursor - DEFAULT_EVENT_COUNT);
- try { client.getEvents(cursor, 1, Duration.ZERO); return cursor; }
- catch (ApiException e) {
-  if (e.getCode() != ErrorCode.CURSOR_EXPIRED) { throw e; }
-  // The cursors of a restored log start above 0, and this log has fewer events than the default count.
-  return 0;
- }
-}
+    private static long findDefaultCursor(QueueClient client, long lastCursor) {
+        long cursor = Math.max(0, lastCursor - DEFAULT_EVENT_COUNT);
+        try {
+            client.getEvents(cursor, 1, Duration.ZERO);
+            return cursor;
+        } catch (ApiException e) {
+            if (e.getCode() != ErrorCode.CURSOR_EXPIRED) {
+                throw e;
+            }
+            // The cursors of a restored log start above 0, and this log has fewer events than the default count.
+            return 0;
+        }
+    }
 }

@@ -120,9 +120,14 @@ class RecoveryIT {
         assertThatThrownBy(() -> client.getEvents(lostCursor, 1, Duration.ZERO))
                 .isInstanceOfSatisfying(
                         ApiException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
-        assertThat(client.getQueueSummary().eventCursor()).isGreaterThan(client.getEvents(0, 1, Duration.ZERO).nextCursor());
-assertThat(cluster.runCommand("events").assertSuccess().standardOutput()).contains("landing_paused");
-assertThat(cluster.runCommand("events", "--cursor", 0).assertSuccess().standardOutput())
+        long restoredCursor = client.getQueueSummary().eventCursor();
+        assertThat(restoredCursor)
+                .isGreaterThan(client.getEvents(0, 1, Duration.ZERO).nextCursor())
+                .isLessThanOrEqualTo(
+                        client.getEvents(restoredCursor, 1, Duration.ZERO).nextCursor());
+        assertThat(cluster.runCommand("events").assertSuccess().standardOutput())
+                .contains("landing_paused");
+        assertThat(cluster.runCommand("events", "--cursor", 0).assertSuccess().standardOutput())
                 .contains("queue_initialized", "landing_paused");
         client.getControls().resumeLanding();
         assertChangeLands(client, "lost");

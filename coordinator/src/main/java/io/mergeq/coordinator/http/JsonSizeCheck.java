@@ -40,25 +40,30 @@ record JsonSizeCheck(int maxTargetCount) {
                             parser.getParsingContext(),
                             "is too long: it has more than " + MAX_STRING_LENGTH + " characters");
                 }
-if (token == JsonToken.VALUE_STRING) { checkString(parser); }
+                if (token == JsonToken.VALUE_STRING) {
+                    checkString(parser);
+                }
             }
         }
         return tokenCount;
     }
 
     private static void checkString(JsonParser parser) throws IOException {
- JsonStreamContext context = parser.getParsingContext();
- int maxLength = switch (Objects.toString((context.inArray() ? context.getParent() : context).getCurrentName(), "")) {
-  case "id", "parent" -> ApiLimits.MAX_ID_LENGTH;
-  case "author" -> ApiLimits.MAX_AUTHOR_LENGTH;
-  case "title" -> ApiLimits.MAX_TITLE_LENGTH;
-  case "targets" -> ApiLimits.MAX_TARGET_LENGTH;
-  default -> MAX_STRING_LENGTH;
- };
- if (parser.getTextLength() > maxLength) { throw createError(context, "must have at most " + maxLength + " characters, got " + parser.getTextLength()); }
-}
+        JsonStreamContext context = parser.getParsingContext();
+        int maxLength =
+                switch (Objects.toString((context.inArray() ? context.getParent() : context).getCurrentName(), "")) {
+                    case "id", "parent" -> ApiLimits.MAX_ID_LENGTH;
+                    case "author" -> ApiLimits.MAX_AUTHOR_LENGTH;
+                    case "title" -> ApiLimits.MAX_TITLE_LENGTH;
+                    case "targets" -> ApiLimits.MAX_TARGET_LENGTH;
+                    default -> MAX_STRING_LENGTH;
+                };
+        if (parser.getTextLength() > maxLength) {
+            throw createError(context, "must have at most " + maxLength + " characters, got " + parser.getTextLength());
+        }
+    }
 
-private void checkContainer(JsonStreamContext container) {
+    private void checkContainer(JsonStreamContext container) {
         if (container.inRoot()) {
             return;
         }

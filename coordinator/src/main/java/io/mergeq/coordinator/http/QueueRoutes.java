@@ -72,7 +72,9 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                 StatusMapper.fromPause(queue.getLandingPause()),
                 StatusMapper.fromMainline(queue.getMainline()),
                 StatusMapper.fromOutage(queue.getAttribution().getOutage()),
-                service.getHistory().getEventCursors().toCursor(service.getHistory().getLastEventSequence()));
+                service.getHistory()
+                        .getEventCursors()
+                        .toCursor(service.getHistory().getLastEventSequence()));
     }
 
     private static List<ClusterStatus.WorkerStatus> listWorkers(QueueView queue) {

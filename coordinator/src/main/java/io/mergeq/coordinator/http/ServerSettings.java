@@ -2,12 +2,11 @@ package io.mergeq.coordinator.http;
 
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.compression.Gzip;
-import java.util.zip.Deflater;
-
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HttpResponseException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.config.CoordinatorConfig;
+import java.util.zip.Deflater;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -30,7 +29,7 @@ final class ServerSettings {
         settings.startup.showOldJavalinVersionWarning = false;
         settings.startup.startupWatcherEnabled = false;
         settings.http.prefer405over404 = true;
-settings.http.compressionStrategy = new CompressionStrategy(null, new Gzip(Deflater.BEST_SPEED), null);
+        settings.http.compressionStrategy = new CompressionStrategy(null, new Gzip(Deflater.BEST_SPEED), null);
         QueuedThreadPool threadPool = new QueuedThreadPool(2 * ApiLimits.MAX_REQUESTS_IN_FLIGHT + SPARE_THREAD_COUNT);
         threadPool.setName("http");
         settings.jetty.threadPool = threadPool;
@@ -42,8 +41,8 @@ settings.http.compressionStrategy = new CompressionStrategy(null, new Gzip(Defla
 
     private static ServerConnector createConnector(Server server, HttpConfiguration http, CoordinatorConfig config) {
         // Jetty would allocate a cache of about 100 KB for each of the thousands of open connections.
-http.setHeaderCacheSize(0);
-SslContextFactory.Server tls = null;
+        http.setHeaderCacheSize(0);
+        SslContextFactory.Server tls = null;
         if (config.tls().isPresent()) {
             tls = new SslContextFactory.Server();
             tls.setSslContext(config.tls().get().createSslContext());

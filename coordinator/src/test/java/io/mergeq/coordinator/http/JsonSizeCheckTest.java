@@ -27,13 +27,14 @@ class JsonSizeCheckTest {
     }
 
     @Test
-void refusesALongIdBeforeTheRestOfItsBatch() {
- byte[] body = ("{\"changes\":[{\"id\":\"" + "x".repeat(201) + "\"").getBytes(UTF_8);
+    void refusesALongIdBeforeTheRestOfItsBatch() {
+        byte[] body = ("{\"changes\":[{\"id\":\"" + "x".repeat(201) + "\"").getBytes(UTF_8);
 
- assertThatThrownBy(() -> new JsonSizeCheck(50).checkDocument(body)).hasMessage("changes[0].id must have at most 200 characters, got 201");
-}
+        assertThatThrownBy(() -> new JsonSizeCheck(50).checkDocument(body))
+                .hasMessage("changes[0].id must have at most 200 characters, got 201");
+    }
 
-@Test
+    @Test
     void countsTheTokensOfADocumentAtTheLimit() throws IOException {
         assertThat(new JsonSizeCheck(2).checkDocument("{\"targets\":[1,2]}".getBytes(UTF_8)))
                 .isEqualTo(7);
