@@ -128,7 +128,9 @@ final class CandidateStream {
     }
 
     private ProbeDesign designProbe(Head[] dependencies) {
+        // A failed probe with many dependencies that names no target has too many explanations to be useful.
         return context.queue().getRulesVersion() < RulesVersion.V2
+                        || context.priors().areFailuresOpaque()
                 ? ProbeDesign.ALONE
                 : ProbeDesign.of(head, dependencies, context.parameters());
     }

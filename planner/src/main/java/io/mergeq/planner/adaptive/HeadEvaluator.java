@@ -4,7 +4,6 @@ import io.mergeq.core.Command;
 import io.mergeq.core.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
-import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -31,7 +30,7 @@ final class HeadEvaluator {
     private final HeadGraph graph;
     private final DelayCostModel costs;
     private final OutcomeModel model;
-    private final FailurePriors priors;
+
     private final IntSupplier cancellingCount;
     private final ValueAllocator allocator;
     private final VerdictAdvisor verdicts;
@@ -45,12 +44,12 @@ final class HeadEvaluator {
     private long nowMs;
     private long workCount;
 
-    HeadEvaluator(PlanningContext context, OutcomeModel model, FailurePriors priors, IntSupplier cancellingCount) {
+    HeadEvaluator(PlanningContext context, OutcomeModel model, IntSupplier cancellingCount) {
         this.context = context;
         this.graph = context.graph();
         this.costs = context.costs();
         this.model = model;
-        this.priors = priors;
+
         this.cancellingCount = cancellingCount;
         this.allocator = new ValueAllocator(context.parameters());
         this.verdicts = new VerdictAdvisor(context);
@@ -211,7 +210,7 @@ final class HeadEvaluator {
     }
 
     private void evaluateHead(Head head) {
-        head.cancelProbability = priors.getCancelProbability((double) Math.max(0, nowMs - head.acceptedAtMs));
+        head.cancelProbability = context.priors().getCancelProbability((double) Math.max(0, nowMs - head.acceptedAtMs));
         publishProbability(head);
         head.markEvaluated(nowMs);
         head.durationMs = context.durations().predictDurationMs(head.change, nowMs);

@@ -57,7 +57,7 @@ final class QueueTracker implements QueueObserver {
         this.window = new PlanningWindow(queue, graph, model);
         DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
         this.evaluator = new HeadEvaluator(
-                new PlanningContext(queue, graph, costs, durations, parameters), model, priors, cancellingBuilds::size);
+                new PlanningContext(queue, graph, costs, priors, durations, parameters), model, cancellingBuilds::size);
     }
 
     HeadEvaluator getEvaluator() {

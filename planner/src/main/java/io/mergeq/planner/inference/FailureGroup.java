@@ -47,6 +47,7 @@ public final class FailureGroup {
     private final LongArrayList passFundingTimesMs = new LongArrayList();
     private List<Suspicion> suspicions = List.of();
     private long removedFailures;
+    private @Nullable FailureGroup overflowGroup;
 
     FailureGroup(@Nullable TargetState target) {
         this.target = target;
@@ -65,9 +66,10 @@ public final class FailureGroup {
                 .anyMatch(suspicion -> suspicion.involvement - suspicion.blame + suspicion.conflictBlame > 0.1);
     }
 
-    /** Returns a new group with the failures for which {@link #solveGroup} had no room. */
+    /** Moves the failures for which {@link #solveGroup} had no room to another group, and returns that. */
     FailureGroup splitOffOverflow() {
-        FailureGroup overflow = new FailureGroup(target);
+        FailureGroup overflow = target == null && overflowGroup != null ? overflowGroup : new FailureGroup(target);
+        overflowGroup = overflow;
         overflow.isOverflow = true;
         overflow.addedFailures.addAll(addedFailures);
         addedFailures.clear();

@@ -20,6 +20,7 @@ public final class FailurePriors {
     private final MovingAverage conflictRate = new MovingAverage(0.015, 1000, 5000);
     private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
     private final MovingAverage intermittentRate = new MovingAverage(0, 200, 2000);
+    private final MovingAverage opaqueShare = new MovingAverage(0, 2, 100);
     private final MovingAverage cancelRate = new MovingAverage(0.01, 100, 3000);
     private final MovingAverage cancelAgeMs = new MovingAverage(0, 0, 100);
 
@@ -69,6 +70,11 @@ public final class FailurePriors {
         intermittentRate.addSample(probability);
     }
 
+    /** Returns whether failed builds often do not say which of several targets failed. */
+    public boolean areFailuresOpaque() {
+        return opaqueShare.getMean() > 1 / 3.0;
+    }
+
     /** Returns the share of changes that fail a build through an intermittent defect. */
     public double getIntermittentProbability() {
         return Math.max(0, intermittentRate.getMean() - MISATTRIBUTED_RATE);
@@ -105,6 +111,7 @@ public final class FailurePriors {
     private void learnDefect(ChangeOutcome outcome, Verdict.Failed verdict) {
         defectRate.addSample(1);
         String target = verdict.target();
+        opaqueShare.addSample(target == null && outcome.spec().targets().size() > 1 ? 1 : 0);
         defects.addSample(
                 outcome.spec(), getBlamedTargets(outcome.spec(), target == null ? List.of() : List.of(target)));
     }
