@@ -23,11 +23,27 @@ The rejected options in this table were reasoned about, not built.
 - Webhooks were filtered by the labels in their payload. After `PUT /labels`, Gitea lists the old labels, so nothing was queued until the next
   poll. A test with a poll interval of an hour found it.
 - A batch of GitHub submissions fetched at once. In `GitHubIT`, the test server refused 28 git reads for exceeding 15 a second. With 2 submissions
-  a second it refused 3, and with 1 a second it refused 0, 0 and 1 in three runs. **This is not solved:** workers and coordinators fetch independently,
-  and nothing bounds their sum. A run of 651 pull requests had 45 refusals, and no verdict was affected. Workers that fetch from a mirror would avoid it.
+  a second it refused 3, and with 1 a second it refused 0, 0 and 1 in three runs. Workers and coordinators fetched independently,
+  and nothing bounded their sum. A run of 651 pull requests had 45 refusals, and no verdict was affected. See "Git reads" below.
 - The client allowed 72 writes in any minute. In that run, 12 writes were refused for exceeding 80, at about the time of a leader kill: a new leader
   starts with an empty window. The window is now 6 writes in 5 s. Only `GitHubIT` has been run since.
 - Opening 19 pull requests at once made one of the test's own requests to Gitea time out, probably on SQLite's write lock. The fixture now opens them one at a time.
+
+## Git reads
+
+Each node now has a share of GitHub's 15 reads a second. Only the chosen option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Space the starts of git processes | On a busy machine, processes that start apart can reach the server together |
+| Hold a permit until one second after the process ends | Chosen. It bounds arrivals whatever the scheduling, but a slow fetch lowers the rate |
+| Permits from the leader | It would also bound more than 7 workers, and CI jobs, but needs a new message and a round trip for each fetch |
+
+## A pull request that cannot be read
+
+The check before landing read all landable pull requests together, so one failure blocked them all. On GitHub it also failed the reconciler's
+batch of 25. A failed batch is now bisected if the repository itself can be read. The lander then skips the isolated pull request, because each retry
+could take the 20 s timeout, and the reconciler retries it with backoff. Isolation stops at 16 pull requests, since each retry costs a GraphQL point.
 
 ## Delays
 

@@ -19,9 +19,15 @@ public interface CodeHost {
      * How fast pull requests may be read continuously within the host's rate limits.
      *
      * @param minInterval the minimum time between one thread's calls of {@link #readPullRequests}
-     * @param fetchesPerSecond the maximum rate of submissions, each of which is a git fetch
+     * @param gitReadsPerSecond a coordinator's share of the host's limit on git reads
+     * @param submissionsPerSecond the part of that share that submissions may use, so that landing does not wait for them
      */
-    record ReadLimits(int batchSize, int threadCount, Duration minInterval, double fetchesPerSecond) {}
+    record ReadLimits(
+            int batchSize,
+            int threadCount,
+            Duration minInterval,
+            Optional<Integer> gitReadsPerSecond,
+            double submissionsPerSecond) {}
 
     ReadLimits getReadLimits();
 
@@ -36,6 +42,9 @@ public interface CodeHost {
 
     /** Reads the current state of the pull requests with {@code numbers}, and omits those that do not exist. */
     Map<Long, PullRequest> readPullRequests(List<Long> numbers);
+
+    /** Reads the repository without any pull request, and throws if that fails. */
+    void requireAvailability();
 
     /** Sets mergeq's status on the head commit. */
     void setStatus(PullRequest pullRequest, CommitStatus status);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import io.mergeq.config.CodeHostConfig;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -50,6 +51,11 @@ public final class JsonClient {
         this.bearerToken = bearerToken;
     }
 
+    /** Returns a client that resolves paths against the repository of {@code config}. */
+    public static JsonClient forRepository(CodeHostConfig config, Supplier<String> bearerToken) {
+        return new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), bearerToken);
+    }
+
     /** Percent-encodes {@code text} as a path segment or a query value. */
     public static String encodeText(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
@@ -69,12 +75,7 @@ public final class JsonClient {
         return parseBody(sendRequest(method, path, body));
     }
 
-    /** Reads every page of the array at {@code path}, whose query already requests {@code pageSize} elements. */
-    public List<JsonNode> listPages(String path, int pageSize) {
-        return listPages(path, pageSize, "");
-    }
-
-    /** Like {@link #listPages(String, int)}, for an array at {@code pointer} in each response. */
+    /** Reads the array at {@code pointer} in every page of {@code path}, whose query requests {@code pageSize} elements. */
     public List<JsonNode> listPages(String path, int pageSize, String pointer) {
         List<JsonNode> elements = new ArrayList<>();
         for (long page = 1; ; page++) {

@@ -52,7 +52,7 @@ class JsonClientTest {
 
     @Test
     void shortPageDoesNotEndAListWithALargerTotal() throws IOException {
-        assertThat(startServer(200, Map.of("X-Total-Count", "5"), "[1]").listPages("/?limit=2", 2))
+        assertThat(startServer(200, Map.of("X-Total-Count", "5"), "[1]").listPages("/?limit=2", 2, ""))
                 .hasSize(3);
     }
 

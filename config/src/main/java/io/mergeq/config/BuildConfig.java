@@ -1,6 +1,7 @@
 package io.mergeq.config;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * How a worker builds the changes of a git repository.
@@ -8,12 +9,26 @@ import java.time.Duration;
  * @param repositoryUrl a git URL or an absolute path, without a credential that can push
  * @param command a shell command whose exit status 0 means that the build passed
  * @param timeout how long one build may take
+ * @param maxReadsPerSecond this worker's share of the remote's limit on fetches and ref listings
  */
-public record BuildConfig(String repositoryUrl, String command, Duration timeout, SandboxConfig sandbox) {
+public record BuildConfig(
+        String repositoryUrl,
+        String command,
+        Duration timeout,
+        SandboxConfig sandbox,
+        Optional<Integer> maxReadsPerSecond) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofHours(1);
 
     public BuildConfig(String repositoryUrl, String command, Duration timeout) {
         this(repositoryUrl, command, timeout, SandboxConfig.DEFAULT);
+    }
+
+    public BuildConfig(String repositoryUrl, String command, Duration timeout, SandboxConfig sandbox) {
+        this(repositoryUrl, command, timeout, sandbox, Optional.empty());
+    }
+
+    public BuildConfig withMaxReadsPerSecond(int readCount) {
+        return new BuildConfig(repositoryUrl, command, timeout, sandbox, Optional.of(readCount));
     }
 
     static BuildConfig read(YamlSection section) {
@@ -21,7 +36,8 @@ public record BuildConfig(String repositoryUrl, String command, Duration timeout
                 section.requireRepositoryUrl("repository_url"),
                 section.requireValue("command", Values::parseCommand),
                 section.findValue("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT),
-                SandboxConfig.readField(section));
+                SandboxConfig.readField(section),
+                section.findValue("max_reads_per_second", Values::parsePositiveInt));
     }
 
     YamlDocument toYaml() {
@@ -29,6 +45,7 @@ public record BuildConfig(String repositoryUrl, String command, Duration timeout
                 .putField("repository_url", repositoryUrl)
                 .putField("command", command)
                 .putField("timeout", timeout)
-                .putField("sandbox", sandbox.toYaml());
+                .putField("sandbox", sandbox.toYaml())
+                .putFieldIfPresent("max_reads_per_second", maxReadsPerSecond);
     }
 }

@@ -92,6 +92,10 @@ public record WorkerConfig(
         return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
     }
 
+    public WorkerConfig withBuild(BuildConfig build) {
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, Optional.of(build));
+    }
+
     public WorkerConfig withSlots(int slots) {
         return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
     }

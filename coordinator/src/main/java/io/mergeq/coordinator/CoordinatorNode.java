@@ -133,9 +133,12 @@ public final class CoordinatorNode implements AutoCloseable {
             return Optional.empty();
         }
         RepositoryConfig repository = config.repository().get();
-        Mirror mirror = Mirror.open(config.dataDirectory().resolve("mirror"), repository.url());
         Optional<CodeHost> codeHost =
                 repository.codeHost().map(host -> CodeHosts.createClient(host, repository.landing()));
+        Mirror mirror = Mirror.open(
+                config.dataDirectory().resolve("mirror"),
+                repository.url(),
+                codeHost.flatMap(host -> host.getReadLimits().gitReadsPerSecond()));
         codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());

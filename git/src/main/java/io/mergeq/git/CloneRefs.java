@@ -27,9 +27,7 @@ public final class CloneRefs {
                 long startNs = System.nanoTime();
                 mirror.mirrorRefs("+refs/tags/*:refs/tags/*");
                 if (defaultBranch == null) {
-                    Matcher line = DEFAULT_BRANCH.matcher(mirror.getRemoteGit()
-                            .runCommand("ls-remote", "--symref", Mirror.REMOTE, "HEAD")
-                            .output());
+                    Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
                     defaultBranch = line.find() ? line.group(1) : null;
                 }
                 fetchStartNs = startNs;

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
@@ -40,8 +41,9 @@ public final class Mirror {
     private final CloneRefs cloneRefs = new CloneRefs(this);
     private final SubmoduleMirrors submodules;
     private final ReentrantLock mainlineLock;
+    private final RemoteReadLimiter readLimiter;
 
-    private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout) {
+    private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond) {
         this.directory = directory;
         this.files = new MirrorFiles(directory, remoteUrl);
         this.uncheckedGit = new Git(directory).withVariable("GIT_DIR", ".");
@@ -52,6 +54,7 @@ public final class Mirror {
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
         this.mainlineLock = new ReentrantLock(true);
+        this.readLimiter = new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE));
     }
 
     private Mirror(Mirror other, Git uncheckedGit) {
@@ -65,6 +68,7 @@ public final class Mirror {
         this.stallDetector = other.stallDetector;
         this.submodules = other.submodules;
         this.mainlineLock = other.mainlineLock;
+        this.readLimiter = other.readLimiter;
     }
 
     /**
@@ -72,11 +76,18 @@ public final class Mirror {
      * contact {@code remoteUrl}, a URL or an absolute path.
      */
     public static Mirror open(Path directory, String remoteUrl) throws IOException {
-        return open(directory, remoteUrl, StallDetector.DEFAULT_MIN_IDLE_TIMEOUT);
+        return open(directory, remoteUrl, Optional.empty());
     }
 
-    static Mirror open(Path directory, String remoteUrl, Duration minIdleTimeout) throws IOException {
-        Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl, minIdleTimeout);
+    /** Like {@link #open(Path, String)}, but fetches and ref listings beyond {@code maxReadsPerSecond} wait. */
+    public static Mirror open(Path directory, String remoteUrl, Optional<Integer> maxReadsPerSecond)
+            throws IOException {
+        return open(directory, remoteUrl, StallDetector.DEFAULT_MIN_IDLE_TIMEOUT, maxReadsPerSecond);
+    }
+
+    static Mirror open(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond)
+            throws IOException {
+        Mirror mirror = new Mirror(directory.toAbsolutePath(), remoteUrl, minIdleTimeout, maxReadsPerSecond);
         mirror.files.writeLayout();
         mirror.uncheckedGit.requireSupportedVersion();
         mirror.files.deleteLocks();
@@ -191,6 +202,13 @@ public final class Mirror {
                 .requireSuccess();
     }
 
+    /** Returns the output of {@code git ls-remote --symref} for {@code patterns}. */
+    public String listRemoteRefs(String... patterns) throws GitException {
+        String[] arguments = Stream.concat(Stream.of("ls-remote", "--symref", REMOTE), Stream.of(patterns))
+                .toArray(String[]::new);
+        return readLimiter.runRead(() -> getRemoteGit().runCommand(arguments)).output();
+    }
+
     /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */
     public GitResult pushRefs(List<String> arguments, Duration timeout) throws GitException {
         List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
@@ -290,7 +308,7 @@ public final class Mirror {
         List<String> arguments = new ArrayList<>(
                 List.of("fetch", "--quiet", "--no-write-fetch-head", "--no-show-forced-updates", "--stdin", REMOTE));
         arguments.addAll(List.of(options));
-        GitResult fetch = git.runUnchecked(joinLines(refspecs), arguments);
+        GitResult fetch = readLimiter.runRead(() -> git.runUnchecked(joinLines(refspecs), arguments));
         // In this case git keeps the old value of the ref, and exits with status 0.
         if (fetch.errorOutput().contains("shallow roots are not allowed")) {
             throw new GitException("the remote is a shallow repository, but mergeq needs its whole history");

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -149,7 +150,7 @@ class StalledRemoteTest {
             url = "ssh://127.0.0.1:" + proxy.getPort() + remote.getUrl();
             appendUserConfig("[core]\nsshCommand = " + server.getClientCommand() + " " + sshOptions);
         }
-        git = Mirror.open(directory.resolve("mirror"), url, IDLE_TIMEOUT)
+        git = Mirror.open(directory.resolve("mirror"), url, IDLE_TIMEOUT, Optional.empty())
                 .getRemoteGit()
                 .withTimeout(Duration.ofMinutes(1))
                 .withVariable("HOME", directory.toString())

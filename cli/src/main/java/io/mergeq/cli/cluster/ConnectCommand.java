@@ -8,6 +8,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
+import io.mergeq.codehost.github.GitHubHost;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
@@ -68,7 +69,7 @@ public final class ConnectCommand implements Callable<Integer> {
             List<SetupRequirement.Result> requirements = evaluateRequirements(coordinator, repository);
             boolean satisfied = requirements.stream().allMatch(SetupRequirement.Result::isSatisfied);
             Result result = satisfied && !checksOnly
-                    ? new Result(requirements, true, saveConnection(cluster, repository))
+                    ? new Result(requirements, true, saveConnection(directory, cluster, repository))
                     : new Result(requirements, false, satisfied ? "The repository is ready." : describeNextStep());
             output.printResult(result, writer -> printResult(result, writer));
             return satisfied ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
@@ -114,17 +115,24 @@ public final class ConnectCommand implements Callable<Integer> {
                         : "");
     }
 
-    /** Writes the configuration of every coordinator, restarts the running ones, and returns what the operator does next. */
-    private static String saveConnection(LocalCluster cluster, RepositoryConfig repository) throws IOException {
+    /** Writes the configuration of every node, restarts the modified ones, and returns what the operator does next. */
+    private static String saveConnection(ClusterDirectory directory, LocalCluster cluster, RepositoryConfig repository)
+            throws IOException {
         List<LocalNode> coordinators = cluster.listNodes(NodeRole.COORDINATOR);
         boolean modified = false;
         for (LocalNode node : coordinators) {
             modified |= new ConnectionWriter(node).writeConnection(repository);
         }
+        boolean workersModified = repository.codeHost().orElseThrow().type() == CodeHostConfig.Type.GITHUB
+                && new WorkerReadLimits(directory).writeLimits(GitHubHost.computeWorkerReadLimit(coordinators.size()));
         if (coordinators.stream().noneMatch(LocalNode::isRunning)) {
-            return "The connection is saved. Start the coordinators with their updated directories.";
+            return "The connection is saved. Start the coordinators" + (workersModified ? " and the workers" : "")
+                    + " with their updated directories.";
         }
-        if (modified) {
+        if (workersModified) {
+            LocalCluster.stopNodes(cluster.listNodes(NodeRole.WORKER));
+        }
+        if (modified || workersModified) {
             // All stop before any starts, so that no two leaders use different fences.
             LocalCluster.stopNodes(coordinators);
             cluster.startNodes(NodeLifetime.DETACHED);

@@ -22,7 +22,7 @@ final class GiteaApi {
 
     GiteaApi(CodeHostConfig config, Token token) {
         server = new JsonClient(config.getApiUrl().toString(), token::value);
-        repository = new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value);
+        repository = JsonClient.forRepository(config, token::value);
         pageSize = Suppliers.memoizeWithExpiration(
                 () -> Json.requireValue(server.getJson("/settings/api"), "/max_response_items")
                         .asInt(),

@@ -1,6 +1,7 @@
 package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
@@ -14,15 +15,18 @@ import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A Gitea repository, accessed with the token of one of its administrators. */
 public final class GiteaHost implements CodeHost {
-    private static final ReadLimits READ_LIMITS = new ReadLimits(1, 4, Duration.ZERO, Double.POSITIVE_INFINITY);
+    private static final int MAX_CONCURRENT_READS = 8;
+    private static final ReadLimits READ_LIMITS =
+            new ReadLimits(1, MAX_CONCURRENT_READS, Duration.ZERO, Optional.empty(), Double.POSITIVE_INFINITY);
 
     private final CodeHostConfig config;
     private final LandingConfig landing;
@@ -67,9 +71,20 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
-        return numbers.stream()
-                .flatMap(number -> reader.readPullRequest(number).stream())
-                .collect(Collectors.toMap(PullRequest::number, Function.identity()));
+        Map<Long, PullRequest> pullRequests = new HashMap<>();
+        for (List<Long> batch : Lists.partition(numbers, MAX_CONCURRENT_READS)) {
+            List<Supplier<Optional<PullRequest>>> reads = batch.stream()
+                    .map(number -> ConcurrentReads.startRead(() -> reader.readPullRequest(number)))
+                    .toList();
+            reads.forEach(
+                    read -> read.get().ifPresent(pullRequest -> pullRequests.put(pullRequest.number(), pullRequest)));
+        }
+        return pullRequests;
+    }
+
+    @Override
+    public void requireAvailability() {
+        GiteaRules.readRules(api);
     }
 
     @Override

@@ -1,7 +1,8 @@
 package io.mergeq.codehost.gitea;
 
+import static io.mergeq.codehost.gitea.ConcurrentReads.startRead;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import io.mergeq.codehost.BranchRules;
@@ -20,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pull requests from Gitea, with four requests for a labelled one. Thread-safe. */
+/** Reads pull requests from Gitea, with four requests in two round trips for a labelled one. Thread-safe. */
 final class GiteaReader {
     /** How long an edit of the branch protection or of a user's permission can go unnoticed. */
     private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(2);
@@ -59,25 +60,32 @@ final class GiteaReader {
         boolean open = Json.requireValue(pull, "/state").asText().equals("open");
         String headCommit = pull.at("/head/sha").asText();
         String headBranch = findHeadBranch(pull);
-        List<JsonNode> statuses =
-                headCommit.isEmpty() ? List.of() : api.listPages("/commits/" + headCommit + "/status", "/statuses");
-        // Without a page number, Gitea returns the whole timeline.
-        JsonNode timeline = open && Json.containsName(pull.path("labels"), label)
-                ? api.repository.getJson("/issues/" + number + "/timeline")
-                : MissingNode.getInstance();
-        PullRequest.LabelEvent labelEvent = findLabelEvent(timeline);
+        Supplier<PullRequest.BaseBranch> base = startRead(() -> readBaseBranch(pull.path("base")));
+        Supplier<List<JsonNode>> statuses = headCommit.isEmpty()
+                ? List::of
+                : startRead(() -> api.listPages("/commits/" + headCommit + "/status", "/statuses"));
+        PullRequest.LabelEvent labelEvent = null;
+        String unmetRequirement = null;
+        if (open && Json.containsName(pull.path("labels"), label)) {
+            Supplier<Set<String>> writerNames = startRead(writers);
+            Supplier<List<JsonNode>> reviews = startRead(() -> api.listPages("/pulls/" + number + "/reviews"));
+            // Without a page number, Gitea returns the whole timeline.
+            JsonNode timeline = api.repository.getJson("/issues/" + number + "/timeline");
+            labelEvent = findLabelEvent(timeline, writerNames.get());
+            unmetRequirement = findUnmetRequirement(pull, timeline, reviews.get(), statuses.get());
+        }
         return new PullRequest(
                 number,
                 pull.path("html_url").asText(),
                 pull.path("title").asText(),
                 open,
                 pull.path("draft").asBoolean(),
-                readBaseBranch(pull.path("base")),
+                base.get(),
                 headBranch,
                 headCommit,
                 labelEvent,
-                labelEvent == null ? null : findUnmetRequirement(pull, timeline, statuses),
-                statuses.stream()
+                unmetRequirement,
+                statuses.get().stream()
                         .filter(GiteaReader::isOwnStatus)
                         .findFirst()
                         .map(status -> new CommitStatus(
@@ -103,7 +111,7 @@ final class GiteaReader {
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
 
-    private PullRequest.@Nullable LabelEvent findLabelEvent(JsonNode timeline) {
+    private PullRequest.@Nullable LabelEvent findLabelEvent(JsonNode timeline, Set<String> writerNames) {
         // The body of a label's addition is "1".
         return Json.streamElements(timeline)
                 .filter(event -> event.at("/label/name").asText().equals(label)
@@ -111,17 +119,17 @@ final class GiteaReader {
                 .max(Comparator.comparingLong(event -> event.path("id").asLong()))
                 .map(event -> {
                     String user = event.at("/user/login").asText();
-                    return new PullRequest.LabelEvent(
-                            event.path("id").asText(), user, writers.get().contains(user));
+                    return new PullRequest.LabelEvent(event.path("id").asText(), user, writerNames.contains(user));
                 })
                 .orElse(null);
     }
 
-    private @Nullable String findUnmetRequirement(JsonNode pull, JsonNode timeline, List<JsonNode> statuses) {
+    private @Nullable String findUnmetRequirement(
+            JsonNode pull, JsonNode timeline, List<JsonNode> reviewNodes, List<JsonNode> statuses) {
         GiteaRules protection = rules.get();
         Set<Long> directReviewIds = collectDirectReviewIds(pull, timeline);
         List<BranchRules.Review> reviews = new ArrayList<>();
-        for (JsonNode review : api.listPages("/pulls/" + pull.path("number").asLong() + "/reviews")) {
+        for (JsonNode review : reviewNodes) {
             // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
             if (!review.path("official").asBoolean() || review.path("dismissed").asBoolean()) {
                 continue;

@@ -26,7 +26,7 @@ final class GitHubApi {
 
     GitHubApi(CodeHostConfig config) {
         app = new AppAuthenticator(config);
-        repository = new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), app::getInstallationToken);
+        repository = JsonClient.forRepository(config, app::getInstallationToken);
         graphQl = new JsonClient(
                 config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql", app::getInstallationToken);
         String[] names = config.repository().split("/", 2);
@@ -34,7 +34,7 @@ final class GitHubApi {
     }
 
     List<JsonNode> listPages(String path) {
-        return repository.listPages(path + "?per_page=" + PAGE_SIZE, PAGE_SIZE);
+        return repository.listPages(path + "?per_page=" + PAGE_SIZE, PAGE_SIZE, /* pointer= */ "");
     }
 
     /** Returns the active rules of every ruleset that applies to {@code branch}, which need not exist. */

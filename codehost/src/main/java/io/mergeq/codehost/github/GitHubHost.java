@@ -34,10 +34,14 @@ public final class GitHubHost implements CodeHost {
     /** Keeps within GitHub's recommended maximum of 6 pushes a minute. */
     public static final Duration MIN_PUSH_INTERVAL = Duration.ofSeconds(11);
 
-    /**
-     * At most 1,200 batches an hour, each for one point, and one more if it reads permissions. The fetches
-     * leave most of GitHub's recommended 15 git reads a second to the workers. */
-    private static final ReadLimits READ_LIMITS = new ReadLimits(GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), 1);
+    /** GitHub's recommended maximum for a repository. The leader, the followers and the workers share it. */
+    private static final int GIT_READS_PER_SECOND = 15;
+
+    private static final int LEADER_GIT_READS_PER_SECOND = 6;
+
+    /** At most 1,200 batches an hour, each for one point, and one more if it reads permissions. */
+    private static final ReadLimits READ_LIMITS = new ReadLimits(
+            GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), Optional.of(LEADER_GIT_READS_PER_SECOND), 1);
 
     /** A new leader does not know its predecessor's writes. With a short window, both together stay below 80 a minute. */
     private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
@@ -66,6 +70,11 @@ public final class GitHubHost implements CodeHost {
         this.reader = new GitHubReader(api, config.label());
     }
 
+    /** Returns the git reads a second that remain for all workers. A follower only fetches once in 10 seconds. */
+    public static int computeWorkerReadLimit(int coordinatorCount) {
+        return GIT_READS_PER_SECOND - LEADER_GIT_READS_PER_SECOND - (coordinatorCount - 1);
+    }
+
     @Override
     public ReadLimits getReadLimits() {
         return READ_LIMITS;
@@ -91,6 +100,11 @@ public final class GitHubHost implements CodeHost {
         return Lists.partition(numbers, GitHubReader.BATCH_SIZE).stream()
                 .flatMap(batch -> reader.readBatch(batch).stream())
                 .collect(Collectors.toMap(PullRequest::number, Function.identity()));
+    }
+
+    @Override
+    public void requireAvailability() {
+        api.queryRepository("defaultBranchRef { name }", Map.of());
     }
 
     @Override
@@ -163,7 +177,7 @@ public final class GitHubHost implements CodeHost {
     @Override
     public List<SetupRequirement> listSetupRequirements(Optional<Token> administratorToken, List<URI> webhookUrls) {
         JsonClient administrator = administratorToken
-                .map(token -> new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), token::value))
+                .map(token -> JsonClient.forRepository(config, token::value))
                 .orElse(api.repository);
         return new GitHubSetup(config, api, administrator).listRequirements(webhookUrls);
     }

@@ -1,45 +1,55 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads pull requests again just before their changes land, so that safety depends on neither webhooks nor polling. */
 public final class PreLandingReview {
-    private final CodeHost host;
+    private static final Logger LOGGER = LoggerFactory.getLogger(PreLandingReview.class);
+    private static final Duration RETARGET_RETRY_DELAY = Duration.ofSeconds(15);
+
+    private final PullRequestReader reader;
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
+    private final Cache<Long, CodeHostException> retargetFailures =
+            CacheBuilder.newBuilder().expireAfterWrite(RETARGET_RETRY_DELAY).build();
 
-    public PreLandingReview(CodeHost host, PullRequestQueue queue) {
-        this.host = host;
+    public PreLandingReview(CodeHost host, PullRequestReader reader, PullRequestQueue queue) {
+        this.reader = reader;
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
     }
 
     /**
      * Returns those of {@code changes} that must be left out of the next push, and cancels the ones that no longer qualify.
+     * A change whose pull request cannot be read or retargeted stays pending.
      *
-     * @throws io.mergeq.codehost.CodeHostException if the host cannot be read; nothing may land then
+     * @throws CodeHostException if the host is unavailable; nothing may land then
      */
     public Set<ChangeId> findBlockedChanges(List<ChangeId> changes) {
         List<QueueEntry> entries = new ArrayList<>();
         for (ChangeId id : changes) {
             queue.findEntry(id).ifPresentOrElse(entries::add, () -> withdrawChange(id, "only pull requests can land"));
         }
-        Map<Long, PullRequest> pullRequests = host.readPullRequests(
+        PullRequestReader.Result result = reader.readSkippingUnreadable(
                 Lists.transform(entries, entry -> entry.origin().number()));
         Set<ChangeId> blockedChanges = new HashSet<>(changes);
         for (QueueEntry entry : entries) {
-            if (prepareEntry(entry, pullRequests.get(entry.origin().number()), changes)) {
+            if (prepareEntry(entry, result, changes)) {
                 blockedChanges.remove(entry.id());
             }
         }
@@ -47,26 +57,40 @@ public final class PreLandingReview {
     }
 
     /** Cancels or retargets the pull request if necessary, and returns whether it may land together with {@code changes}. */
-    private boolean prepareEntry(QueueEntry entry, @Nullable PullRequest pullRequest, List<ChangeId> changes) {
-        if (!confirmEntry(entry, pullRequest)) {
+    private boolean prepareEntry(QueueEntry entry, PullRequestReader.Result result, List<ChangeId> changes) {
+        if (!confirmEntry(entry, result)) {
             return false;
         }
-        if (rules.targetsDefaultBranch(Objects.requireNonNull(pullRequest))) {
+        long number = entry.origin().number();
+        PullRequest pullRequest = Objects.requireNonNull(result.pullRequests().get(number));
+        if (rules.targetsDefaultBranch(pullRequest)) {
             return true;
         }
-        if (changes.stream().anyMatch(id -> id.value().equals(entry.origin().baseChangeId()))) {
+        if (retargetFailures.getIfPresent(number) != null
+                || changes.stream()
+                        .anyMatch(id -> id.value().equals(entry.origin().baseChangeId()))) {
             return false;
         }
         // After the push, hosts refuse the new base. It can also bring further requirements, such as code owners.
-        long number = pullRequest.number();
-        Optional<String> refusal = rules.tryRetarget(pullRequest);
+        Optional<String> refusal;
+        try {
+            refusal = rules.tryRetarget(pullRequest);
+        } catch (CodeHostException e) {
+            LOGGER.warn("Pull request {} waits until it can be retargeted: {}", number, e.getMessage());
+            retargetFailures.put(number, e);
+            return false;
+        }
         refusal.ifPresent(reason -> withdrawChange(entry.id(), reason));
-        return refusal.isEmpty()
-                && confirmEntry(entry, host.readPullRequests(List.of(number)).get(number));
+        return refusal.isEmpty() && confirmEntry(entry, reader.readSkippingUnreadable(List.of(number)));
     }
 
-    private boolean confirmEntry(QueueEntry entry, @Nullable PullRequest pullRequest) {
-        Optional<String> reason = rules.findWithdrawalReason(entry, pullRequest);
+    private boolean confirmEntry(QueueEntry entry, PullRequestReader.Result result) {
+        long number = entry.origin().number();
+        if (result.failedNumbers().contains(number)) {
+            return false;
+        }
+        Optional<String> reason =
+                rules.findWithdrawalReason(entry, result.pullRequests().get(number));
         reason.ifPresent(text -> withdrawChange(entry.id(), text));
         return reason.isEmpty();
     }

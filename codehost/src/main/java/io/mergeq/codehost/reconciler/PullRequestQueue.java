@@ -12,10 +12,7 @@ import org.jspecify.annotations.Nullable;
  * a quorum. Reads are linearizable.
  */
 public interface PullRequestQueue {
-    /**
-     * What a pending change waits for.
-     *
-     */
+    /** What a pending change waits for. */
     record Progress(String summary, @Nullable Instant expectedLandTime) {}
 
     /** Returns whether any pending or final change has {@code id}. */

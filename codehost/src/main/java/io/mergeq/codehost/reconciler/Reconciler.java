@@ -37,7 +37,7 @@ final class Reconciler {
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
     private final StatusReporter reporter;
-    private final RateLimiter fetchLimiter;
+    private final RateLimiter submissionLimiter;
     private final Cache<String, String> landedCommitsByBranch =
             CacheBuilder.newBuilder().maximumSize(MAX_LANDED_BRANCH_COUNT).build();
 
@@ -46,7 +46,7 @@ final class Reconciler {
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
         this.reporter = new StatusReporter(host, queue, config);
-        this.fetchLimiter = RateLimiter.create(host.getReadLimits().fetchesPerSecond());
+        this.submissionLimiter = RateLimiter.create(host.getReadLimits().submissionsPerSecond());
     }
 
     /** Reconciles pull request {@code number}. {@code pullRequest} is its recently read state, or null if it does not exist. */
@@ -89,10 +89,14 @@ final class Reconciler {
     private Optional<Outcome> publishVerdict(PullRequest pullRequest, QueueEntry entry) {
         if (entry.verdict() instanceof Verdict.Landed landed
                 && pullRequest.headCommit().equals(entry.commit())) {
-            reporter.reportVerdict(pullRequest, entry);
-            boolean closed =
-                    !pullRequest.open() || host.markMerged(pullRequest, Objects.requireNonNull(landed.commit()));
-            return Optional.of(closed ? Outcome.FINISHED : Outcome.INCOMPLETE);
+            try {
+                boolean closed =
+                        !pullRequest.open() || host.markMerged(pullRequest, Objects.requireNonNull(landed.commit()));
+                return Optional.of(closed ? Outcome.FINISHED : Outcome.INCOMPLETE);
+            } finally {
+                // The status is written second, so that it does not delay the merge.
+                reporter.reportVerdict(pullRequest, entry);
+            }
         }
         if (AdmissionRules.isRequestedBy(entry, pullRequest)) {
             // The label is removed last, because it is what makes a later run repeat these steps.
@@ -135,7 +139,7 @@ final class Reconciler {
                 labelEvent.id(),
                 baseChangeId);
         Optional<String> refusal = unmetCondition.or(() -> {
-            fetchLimiter.acquire();
+            submissionLimiter.acquire();
             return queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user());
         });
         if (refusal.isPresent()) {

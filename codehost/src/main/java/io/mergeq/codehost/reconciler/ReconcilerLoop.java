@@ -42,6 +42,7 @@ public final class ReconcilerLoop implements AutoCloseable {
     private static final int RECOVERED_VERDICT_COUNT = 1_000;
 
     private final CodeHost host;
+    private final PullRequestReader reader;
     private final PullRequestQueue queue;
     private final Duration pollInterval;
     private final Reconciler reconciler;
@@ -66,15 +67,17 @@ public final class ReconcilerLoop implements AutoCloseable {
         void run() throws InterruptedException;
     }
 
-    private ReconcilerLoop(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
+    private ReconcilerLoop(CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
         this.host = host;
+        this.reader = reader;
         this.queue = queue;
         this.pollInterval = config.pollInterval();
         this.reconciler = new Reconciler(host, queue, config);
     }
 
-    public static ReconcilerLoop start(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
-        ReconcilerLoop loop = new ReconcilerLoop(host, queue, config);
+    public static ReconcilerLoop start(
+            CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
+        ReconcilerLoop loop = new ReconcilerLoop(host, reader, queue, config);
         loop.repeatStep(loop::pollQueue, QUEUE_POLL_INTERVAL);
         loop.repeatStep(loop::pollHost, config.pollInterval());
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
@@ -139,6 +142,9 @@ public final class ReconcilerLoop implements AutoCloseable {
         Sets.difference(pendingNumbers, expectedNumbers).stream()
                 .filter(number -> !trackedPullRequests.containsKey(number))
                 .forEach(number -> work.scheduleNumber(number, MIN_RETRY_DELAY));
+        // The check before landing does not retry these, so their changes wait for this loop.
+        Sets.difference(reader.getUnreadableNumbers(), backoffs.keySet())
+                .forEach(number -> work.scheduleNumber(number, MIN_RETRY_DELAY));
         if (!verdictsRecovered) {
             List<QueueEntry> entries = queue.listRecentFinalEntries(RECOVERED_VERDICT_COUNT);
             entries.forEach(reconciler::recordFinalEntry);
@@ -150,14 +156,21 @@ public final class ReconcilerLoop implements AutoCloseable {
 
     private void readBatch() throws InterruptedException {
         List<Long> numbers = work.takeNumbers(host.getReadLimits().batchSize());
+        PullRequestReader.Result result;
         try {
-            Map<Long, PullRequest> pullRequests = host.readPullRequests(numbers);
-            trackedPullRequests.putAll(pullRequests);
-            numbers.forEach(
-                    number -> actionThreads.execute(() -> reconcilePullRequest(number, pullRequests.get(number))));
+            result = reader.readRetryingUnreadable(numbers);
         } catch (RuntimeException e) {
             numbers.forEach(number -> scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE));
             throw e;
+        }
+        trackedPullRequests.putAll(result.pullRequests());
+        for (long number : numbers) {
+            if (result.failedNumbers().contains(number)) {
+                scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE);
+            } else {
+                actionThreads.execute(
+                        () -> reconcilePullRequest(number, result.pullRequests().get(number)));
+            }
         }
     }
 

@@ -1,7 +1,6 @@
 package io.mergeq.codehost.signin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationRequest;
@@ -16,6 +15,7 @@ import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import io.mergeq.codehost.Json;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.Role;
 import io.mergeq.config.SignInConfig;
@@ -26,7 +26,6 @@ import java.util.Optional;
 
 /** The authorization code flow with PKCE, which Gitea and GitHub serve at the same paths. The user's token is not kept. */
 public record OAuthClient(CodeHostConfig host, SignInConfig application, URI callbackUrl) {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int TIMEOUT_MS = 10_000;
     private static final int MAX_TEAM_PAGE_COUNT = 100;
 
@@ -118,7 +117,7 @@ public record OAuthClient(CodeHostConfig host, SignInConfig application, URI cal
                 throw new SignInException("the code host answered " + request.getURI() + " with status "
                         + response.getStatusCode() + "; check that you have access to it");
             }
-            return MAPPER.readTree(Objects.requireNonNullElse(response.getBody(), ""));
+            return Json.MAPPER.readTree(Objects.requireNonNullElse(response.getBody(), ""));
         } catch (IOException e) {
             throw new SignInException("the request to " + request.getURI() + " failed: " + e.getMessage(), e);
         }

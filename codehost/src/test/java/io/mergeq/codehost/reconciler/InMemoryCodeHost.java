@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** A code host whose pull requests a test edits directly, and whose replies can be lost. */
@@ -31,6 +33,9 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     final Map<Long, State> statesByNumber = new HashMap<>();
+    final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
+    boolean available = true;
+    int readCount;
     int writeCount;
 
     /** The write with this number, counted from 1, takes effect and then throws. */
@@ -38,7 +43,7 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public ReadLimits getReadLimits() {
-        return new ReadLimits(1, 1, Duration.ZERO, Double.POSITIVE_INFINITY);
+        return new ReadLimits(1, 1, Duration.ZERO, Optional.empty(), Double.POSITIVE_INFINITY);
     }
 
     @Override
@@ -59,7 +64,19 @@ final class InMemoryCodeHost implements CodeHost {
     }
 
     @Override
+    public void requireAvailability() {
+        if (!available) {
+            throw new CodeHostException("the host is down", 503);
+        }
+    }
+
+    @Override
     public synchronized Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
+        readCount++;
+        requireAvailability();
+        if (numbers.stream().anyMatch(unreadableNumbers::contains)) {
+            throw new CodeHostException("internal error", 500);
+        }
         return Map.copyOf(Maps.transformEntries(
                 Maps.filterKeys(statesByNumber, numbers::contains),
                 (number, state) -> new PullRequest(

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +42,8 @@ class ReconcilerTest {
     private final InMemoryCodeHost host = new InMemoryCodeHost();
     private final InMemoryQueue queue = new InMemoryQueue();
     private final InMemoryCodeHost.State pullRequest = new InMemoryCodeHost.State();
-    private final PreLandingReview review = new PreLandingReview(host, queue);
+    private final PullRequestReader reader = new PullRequestReader(host);
+    private final PreLandingReview review = new PreLandingReview(host, reader, queue);
 
     @BeforeEach
     void queuePullRequest() {
@@ -100,7 +102,7 @@ class ReconcilerTest {
     void newLeaderMarksALandedPullRequestMergedEvenWithoutItsLabel() {
         queue.resolveChange(FIRST, LANDED);
         pullRequest.labelEvent = null;
-        try (ReconcilerLoop unused = ReconcilerLoop.start(host, queue, CONFIG)) {
+        try (ReconcilerLoop unused = ReconcilerLoop.start(host, reader, queue, CONFIG)) {
             await().until(() -> !host.readPullRequests(List.of(1L)).get(1L).open());
         }
     }
@@ -155,6 +157,56 @@ class ReconcilerTest {
         host.statesByNumber.clear();
         List<ChangeId> changes = List.of(FIRST, new ChangeId("branch"));
         assertThat(review.findBlockedChanges(changes)).containsAll(changes);
+    }
+
+    @Test
+    void unreadablePullRequestBlocksOnlyItselfAndItsChildUntilItCanBeRead() {
+        openChild(false);
+        host.statesByNumber.put(3L, new InMemoryCodeHost.State());
+        reconcileAfterFailover(3);
+        host.unreadableNumbers.add(1L);
+        assertThat(review.findBlockedChanges(List.of(FIRST, CHILD, new ChangeId("pr-3-1"))))
+                .containsExactlyInAnyOrder(FIRST, CHILD);
+
+        int readCount = host.readCount;
+        assertThat(review.findBlockedChanges(List.of(FIRST))).containsExactly(FIRST);
+        assertThat(host.readCount).isEqualTo(readCount);
+        assertThat(reader.readRetryingUnreadable(List.of(1L, 2L, 3L, 4L)).failedNumbers())
+                .containsExactly(1L);
+
+        try (ReconcilerLoop unused = ReconcilerLoop.start(host, reader, queue, CONFIG)) {
+            host.unreadableNumbers.clear();
+            await().until(() -> review.findBlockedChanges(List.of(FIRST)).isEmpty());
+        }
+        assertThat(queue.entriesById.values()).hasSize(3).allMatch(QueueEntry::isPending);
+    }
+
+    @Test
+    void outageOfTheHostIsNotAttributedToAPullRequest() {
+        host.available = false;
+        assertThatThrownBy(() -> review.findBlockedChanges(List.of(FIRST))).hasMessage("the host is down");
+        host.available = true;
+        assertThat(review.findBlockedChanges(List.of(FIRST))).isEmpty();
+    }
+
+    @Test
+    void failureOfEveryPullRequestIsReportedAfterABoundedNumberOfReads() {
+        List<Long> numbers = LongStream.rangeClosed(1, 1_000).boxed().toList();
+        host.unreadableNumbers.addAll(numbers);
+        assertThatThrownBy(() -> reader.readSkippingUnreadable(numbers)).hasMessage("internal error");
+        assertThat(host.readCount).isLessThan(3 * PullRequestReader.MAX_UNREADABLE_COUNT);
+    }
+
+    @Test
+    void failedRetargetingBlocksOnlyThatPullRequest() {
+        openChild(false);
+        host.statesByNumber.put(3L, new InMemoryCodeHost.State());
+        reconcileAfterFailover(3);
+        queue.resolveChange(FIRST, LANDED);
+        host.failingWriteNumber = host.writeCount + 1;
+        assertThat(review.findBlockedChanges(List.of(CHILD, new ChangeId("pr-3-1"))))
+                .containsExactly(CHILD);
+        assertThat(queue.entriesById.get(CHILD).isPending()).isTrue();
     }
 
     private void assertChildIsWithdrawn() {

@@ -158,7 +158,8 @@ public final class Lander {
             ChangeSpec spec = change.spec();
             if (blockedIds.contains(spec.id())
                     || omitted.stream()
-                            .anyMatch(other -> !other.getSharedTargets(spec).isEmpty())) {
+                            .anyMatch(other -> other.id().equals(spec.parent())
+                                    || !other.getSharedTargets(spec).isEmpty())) {
                 omitted.add(spec);
             } else {
                 allowed.add(change);

@@ -7,6 +7,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.codehost.reconciler.PreLandingReview;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
+import io.mergeq.codehost.reconciler.PullRequestReader;
 import io.mergeq.codehost.reconciler.ReconcilerLoop;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
@@ -38,6 +39,8 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     private final CodeHost host;
     private final QueueService service;
     private final PullRequestQueue queue;
+    private final PullRequestReader reader;
+    private final PreLandingReview review;
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
                     .setNameFormat("mergeq-pull-requests")
@@ -56,6 +59,8 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
 
         this.queue = new ReplicatedPullRequestQueue(
                 service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer);
+        this.reader = new PullRequestReader(host);
+        this.review = new PreLandingReview(host, reader, queue);
     }
 
     public static PullRequestService start(
@@ -77,9 +82,8 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     @Override
     public Set<ChangeId> findBlockedChanges(List<Submission> changes) throws IOException {
         try {
-            return new PreLandingReview(host, queue)
-                    .findBlockedChanges(
-                            Lists.transform(changes, change -> change.spec().id()));
+            return review.findBlockedChanges(
+                    Lists.transform(changes, change -> change.spec().id()));
         } catch (CodeHostException e) {
             throw new IOException("the pull requests cannot be checked before landing: " + e.getMessage(), e);
         }
@@ -94,7 +98,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     private synchronized void updateLoop() {
         boolean leads = !executor.isShutdown() && service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
         if (leads && loop == null) {
-            loop = ReconcilerLoop.start(host, queue, config);
+            loop = ReconcilerLoop.start(host, reader, queue, config);
         } else if (!leads && loop != null) {
             loop.close();
             loop = null;

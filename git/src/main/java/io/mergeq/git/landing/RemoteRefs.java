@@ -18,9 +18,7 @@ public record RemoteRefs(String branchRef, String tip, String fence) {
 
     public static RemoteRefs readRefs(Mirror mirror, String fenceRef) throws GitException {
         mirror.repairIfDamaged();
-        String output = mirror.getRemoteGit()
-                .runCommand("ls-remote", "--symref", Mirror.REMOTE, "HEAD", fenceRef)
-                .output();
+        String output = mirror.listRemoteRefs("HEAD", fenceRef);
         String branchRef = null;
         Map<String, String> commitsByRef = new HashMap<>();
         for (String line : output.lines().toList()) {

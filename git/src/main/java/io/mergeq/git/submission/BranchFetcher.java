@@ -35,10 +35,8 @@ final class BranchFetcher {
         String fullName = expandName(name);
         // The JVM's locale may not encode the name, so the pattern has a wildcard for the other characters.
         String pattern = fullName.replaceAll("\\P{ASCII}+", "*") + "*";
-        // The commit of an annotated tag follows the tag.
-        return mirror.getRemoteGit()
-                .runCommand("ls-remote", Mirror.REMOTE, pattern)
-                .output()
+        // The commit is on the last line of an annotated tag or a symbolic ref.
+        return mirror.listRemoteRefs(pattern)
                 .lines()
                 .filter(line -> line.endsWith("\t" + fullName) || line.endsWith("\t" + fullName + "^{}"))
                 .reduce((first, second) -> second)

@@ -59,11 +59,8 @@ public final class CommitPins {
 
     /** Deletes the pins of final changes, and the expired pins of submissions that were never accepted. */
     public void deleteUnusedPins() throws GitException {
-        List<MatchResult> pins = PIN_NAME.matcher(mirror.getRemoteGit()
-                        .runCommand("ls-remote", Mirror.REMOTE, PREFIX + "*")
-                        .output())
-                .results()
-                .toList();
+        List<MatchResult> pins =
+                PIN_NAME.matcher(mirror.listRemoteRefs(PREFIX + "*")).results().toList();
         UndecidedChanges undecided = queue.readUndecidedChanges();
         Set<String> usedPins = collectPins(undecided.submissions().stream());
         List<MatchResult> candidates =

@@ -71,7 +71,8 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         ProcessMarker marker = ProcessMarker.forWorker(directory);
         marker.killProcesses();
         Sandbox sandbox = Sandbox.open(config.sandbox(), dataDirectory);
-        Mirror mirror = Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl());
+        Mirror mirror =
+                Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl(), config.maxReadsPerSecond());
         this.fetchThreads = Executors.newFixedThreadPool(slotCount, createThreadFactory("mergeq-fetch-%d"));
         this.runner = new BuildRunner(
                 config,

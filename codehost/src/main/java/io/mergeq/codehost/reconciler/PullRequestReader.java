@@ -1,0 +1,85 @@
+package io.mergeq.codehost.reconciler;
+
+import com.google.common.collect.Lists;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
+import io.mergeq.codehost.PullRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads batches of pull requests so that one which the host cannot return does not fail the others. Thread-safe. */
+public final class PullRequestReader {
+    /** Further failures count as an outage of the host, because isolating each would exhaust its rate limit. */
+    static final int MAX_UNREADABLE_COUNT = 16;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PullRequestReader.class);
+
+    private final CodeHost host;
+    private final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
+
+    /** A requested pull request that is in neither component does not exist. */
+    record Result(Map<Long, PullRequest> pullRequests, Set<Long> failedNumbers) {}
+
+    public PullRequestReader(CodeHost host) {
+        this.host = host;
+    }
+
+    /** Returns the pull requests whose latest read failed although the host was available. */
+    Set<Long> getUnreadableNumbers() {
+        return Set.copyOf(unreadableNumbers);
+    }
+
+    /**
+     * Reads {@code numbers}. Those that are known to be unreadable fail without a request, which might take until its timeout.
+     *
+     * @throws CodeHostException if the host is unavailable
+     */
+    Result readSkippingUnreadable(List<Long> numbers) {
+        Result result = new Result(new HashMap<>(), new HashSet<>(numbers));
+        List<Long> batch = numbers.stream()
+                .filter(number -> !unreadableNumbers.contains(number))
+                .toList();
+        if (!batch.isEmpty()) {
+            readBatch(batch, result);
+        }
+        return result;
+    }
+
+    /** Like {@link #readSkippingUnreadable}, but tries each pull request that was unreadable in a request of its own. */
+    Result readRetryingUnreadable(List<Long> numbers) {
+        List<Long> retriedNumbers =
+                numbers.stream().filter(unreadableNumbers::contains).toList();
+        Result result = readSkippingUnreadable(numbers);
+        retriedNumbers.forEach(number -> readBatch(List.of(number), result));
+        return result;
+    }
+
+    /** Adds {@code numbers} to {@code result}, and bisects them after a failure. */
+    private void readBatch(List<Long> numbers, Result result) {
+        try {
+            result.pullRequests().putAll(host.readPullRequests(numbers));
+            numbers.forEach(result.failedNumbers()::remove);
+            numbers.forEach(unreadableNumbers::remove);
+        } catch (CodeHostException e) {
+            if (unreadableNumbers.containsAll(numbers)) {
+                return;
+            }
+            if (unreadableNumbers.size() >= MAX_UNREADABLE_COUNT) {
+                throw e;
+            }
+            host.requireAvailability();
+            if (numbers.size() == 1) {
+                LOGGER.warn("Pull request {} waits until it can be read: {}", numbers.get(0), e.getMessage());
+                unreadableNumbers.addAll(numbers);
+            } else {
+                Lists.partition(numbers, (numbers.size() + 1) / 2).forEach(half -> readBatch(half, result));
+            }
+        }
+    }
+}
