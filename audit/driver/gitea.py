@@ -1,4 +1,4 @@
-"""A real Gitea on loopback, with one repository to which the cluster is connected."""
+"""A real Gitea on loopback, with the repository to which the cluster is connected, and one fork."""
 
 import base64
 import http.client
@@ -12,6 +12,7 @@ from typing import Any
 from audit.driver.client import TRANSPORT_ERRORS
 from audit.driver.network import HOST
 from audit.driver.polling import wait_until
+from audit.driver.remote import MAINLINE, Remote
 from audit.record import Json
 
 START_SCRIPT = Path(__file__).parents[2] / "tools/start-gitea"
@@ -26,11 +27,13 @@ class Gitea:
             self._port = listener.getsockname()[1]
         self._directory = directory
         self.url = f"http://{HOST}:{self._port}/root/audit.git"
-        self.push_url = self.url.replace("//", f"//author:{PASSWORD}@")
         directory.mkdir()
         with (directory / "console.log").open("wb") as log:
             command = [str(START_SCRIPT), str(directory), str(self._port)]
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def get_push_url(self, owner: str) -> str:
+        return f"http://author:{PASSWORD}@{HOST}:{self._port}/{owner}/audit.git"
 
     def stop_server(self) -> None:
         self.process.kill()
@@ -53,7 +56,7 @@ class Gitea:
         except TRANSPORT_ERRORS:
             return False
 
-    def create_repository(self) -> None:
+    def create_repositories(self, source: Remote) -> None:
         if not wait_until(self._is_ready, 120):
             raise TimeoutError(f"Gitea did not start within 120 s; see {self._directory}")
         self.send_request("POST", "/user/repos", {"name": "audit", "default_branch": "main"}, "root")
@@ -61,6 +64,9 @@ class Gitea:
             account = {"username": user, "email": f"{user}@example.com", "password": PASSWORD}
             self.send_request("POST", "/admin/users", {**account, "must_change_password": False}, "root")
             self.send_request("PUT", f"{REPOSITORY}/collaborators/{user}", {"permission": "write"}, "root")
+        source.run_git("push", self.get_push_url("root"), MAINLINE)
+        wait_until(lambda: not self.send_request("GET", REPOSITORY)["empty"], 60)
+        self.send_request("POST", f"{REPOSITORY}/forks", {"name": "audit"})
 
     def create_connection_flags(self) -> list[object]:
         """Returns the flags of `mergeq connect gitea`."""

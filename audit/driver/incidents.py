@@ -12,31 +12,41 @@ INCIDENT_S = 15
 INCIDENT_PERIOD_S = 40
 
 
-def set_build_flag(context: Context, name: str) -> None:
-    flag_file = context.get_flag_file(name)
-    flag_file.touch()
-    time.sleep(INCIDENT_S)
-    flag_file.unlink()
+def set_build_flags(context: Context, *names: str, duration_s: float = INCIDENT_S) -> None:
+    for name in names:
+        context.get_flag_file(name).touch()
+    time.sleep(duration_s)
+    for name in names:
+        context.get_flag_file(name).unlink()
 
 
 def fail_worker_builds(context: Context, random: Random) -> None:
-    set_build_flag(context, f"exit-1-{random.choice(WORKERS)}")
+    set_build_flags(context, f"exit-1-{random.choice(WORKERS)}")
+
+
+def fail_builds_of_two_workers(context: Context, random: Random) -> None:
+    set_build_flags(context, *(f"exit-1-{worker}" for worker in random.sample(WORKERS, 2)))
 
 
 def lose_worker_builds(context: Context, random: Random) -> None:
-    set_build_flag(context, f"exit-75-{random.choice(WORKERS)}")
+    set_build_flags(context, f"exit-75-{random.choice(WORKERS)}")
 
 
 def fail_all_builds(context: Context, random: Random) -> None:
-    set_build_flag(context, "exit-1-all")
+    set_build_flags(context, "exit-1-all")
+
+
+def fail_all_builds_briefly(context: Context, random: Random) -> None:
+    """Lasts about as long as one build, so it may end before the queue detects it."""
+    set_build_flags(context, "exit-1-all", duration_s=random.uniform(0.5, 3))
 
 
 def lose_all_builds(context: Context, random: Random) -> None:
-    set_build_flag(context, "exit-75-all")
+    set_build_flags(context, "exit-75-all")
 
 
 def break_target(context: Context, random: Random) -> None:
-    set_build_flag(context, f"break-{random.choice(TARGETS[:4])}")
+    set_build_flags(context, f"break-{random.choice(TARGETS[:4])}")
 
 
 def submit_with_incidents(context: Context, random: Random) -> None:
@@ -55,4 +65,12 @@ def submit_with_incidents(context: Context, random: Random) -> None:
         context.client.send_with_retries("submit", "/v1/changes", body, body["id"])
 
 
-BUILD_FAULTS = [fail_worker_builds, lose_worker_builds, fail_all_builds, lose_all_builds, break_target]
+BUILD_FAULTS = [
+    fail_worker_builds,
+    fail_builds_of_two_workers,
+    lose_worker_builds,
+    fail_all_builds,
+    fail_all_builds_briefly,
+    lose_all_builds,
+    break_target,
+]

@@ -14,7 +14,7 @@ from audit.driver.remote import MAINLINE
 from audit.record import Json
 
 KINDS = (
-    *("valid", "defect", "stack"),
+    *("valid", "defect", "stack", "fork"),
     *("unlabelled", "unapproved", "draft", "changes_requested", "outdated_approval"),
     *("withdrawn_by_push", "withdrawn_by_closing", "withdrawn_by_label", "withdrawn_by_review"),
 )
@@ -27,17 +27,18 @@ class PullRequest:
     def __init__(self, context: Context, random: Random, kind: str, parent: "PullRequest | None" = None) -> None:
         self._context, self._submitter = context, BranchSubmitter(context, random)
         self.branch = create_id(random)
+        self._owner = "author" if kind == "fork" else "root"
         self.commit: str = parent.commit if parent else ""
         self.push_commit("defect" if kind == "defect" else "source")
         title = f"WIP: {self.branch}" if kind == "draft" else self.branch
-        body = {"head": self.branch, "base": parent.branch if parent else "main", "title": title}
+        body = {"head": f"{self._owner}:{self.branch}", "base": parent.branch if parent else "main", "title": title}
         self.number = send_request(context, "POST", "/pulls", body)["number"]
-        commit = self.commit if kind in ("valid", "stack") else None
+        commit = self.commit if kind in ("valid", "stack", "fork") else None
         context.record.pull_requests.append({"number": self.number, "kind": kind, "commit": commit})
 
     def push_commit(self, suffix: str = "source") -> None:
         self.commit = self._submitter.create_commit(self.branch, suffix, self.commit)
-        self._context.remote.run_git("push", self._context.get_gitea().push_url, self.branch)
+        self._context.remote.run_git("push", self._context.get_gitea().get_push_url(self._owner), self.branch)
 
     def add_review(self, event: str = "APPROVED") -> None:
         body = {"event": event, "body": "Reviewed", "commit_id": self.commit}

@@ -18,7 +18,7 @@ from audit.driver.context import Context
 from audit.driver.coordinator_faults import wait_for_coordinators
 from audit.driver.gitea import Gitea
 from audit.driver.network import Network, create_routes
-from audit.driver.remote import MAINLINE, Remote
+from audit.driver.remote import Remote
 from audit.driver.restore import (
     read_from_cursors,
     reset_controls,
@@ -55,8 +55,7 @@ def prepare_repository(remote: Remote, cluster: Cluster, gitea: Gitea | None) ->
     """Returns the flags of `mergeq cluster up` that select the repository."""
     remote.create_repository()
     if gitea:
-        gitea.create_repository()
-        remote.run_git("push", gitea.push_url, MAINLINE)
+        gitea.create_repositories(remote)
     readable_path, writable_path = cluster.get_sandbox_paths()
     arguments = [readable_path / "build.sh", writable_path.parent, os.readlink("/proc/self/ns/pid")]
     command = shlex.join(["bash", *map(str, arguments)])
