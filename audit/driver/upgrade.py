@@ -1,6 +1,7 @@
 """The rolling upgrade of docs/operators/deployment.md, with faults while the versions are mixed."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -81,12 +82,39 @@ def has_landed_since(context: Context, start: float) -> bool:
     return any(event["type"] == "change_landed" and event["time_s"] > start for event in events)
 
 
+def record_stage(context: Context, name: str, start: float) -> None:
+    wait_until(partial(has_landed_since, context, start), LANDING_TIMEOUT_S)
+    context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
+
+
+def restart_with_edit(context: Context, name: str, pattern: str, replacement: str) -> None:
+    path = context.cluster.get_configuration_path(name)
+    context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
+    path.write_text(re.sub(pattern, replacement, path.read_text()))
+    context.cluster.start_nodes(name)
+
+
+def replace_shared_token(context: Context) -> None:
+    cluster = context.cluster
+    cluster.previous_executables["client"] = cluster.executable
+    cluster.run_cluster_command("add-worker", *WORKERS)
+    for name in WORKERS:
+        token = cluster.read_token(f"workers/{name}/worker.yaml")
+        with record_outage(context, name):
+            restart_with_edit(context, name, r"token: \S+", f"token: {token}")
+    with record_fault(context, "delete_shared_token", "coordinators"):
+        for name in cluster.coordinators:
+            restart_with_edit(context, name, r" *worker_token_sha256: \S+\n", "")
+            wait_for_coordinators(context)
+
+
 def upgrade_cluster(context: Context, random: Random) -> None:
     coordinators = context.cluster.coordinators
     faults = [*LEADER_FAULTS, pause_worker_across_elections, *(PUSH_FAULTS[:1] if context.record.mode == "git" else [])]
     context.load_ended.wait(STAGE_S)
-    # Old and new workers each meet both rules versions.
-    for name in (WORKERS[0], *random.sample(coordinators, len(coordinators)), *WORKERS[1:]):
+    # The documented order is workers first. With real builds, old workers must also work under the new rules.
+    early_count = 1 if context.record.mode == "git" else len(WORKERS)
+    for name in (*WORKERS[:early_count], *random.sample(coordinators, len(coordinators)), *WORKERS[early_count:]):
         if name in WORKERS:
             with record_fault(context, "upgrade_worker", "workers"), record_outage(context, name):
                 upgrade_node(context, name)
@@ -101,7 +129,10 @@ def upgrade_cluster(context: Context, random: Random) -> None:
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
             return
-        wait_until(partial(has_landed_since, context, start), LANDING_TIMEOUT_S)
-        context.record.upgrade_stages.append({"node": name, "start": start, "end": time.time()})
+        record_stage(context, name, start)
     downgrade_follower(context)
+    replace_shared_token(context)
+    start = time.time()
+    context.load_ended.wait(STAGE_S)
+    record_stage(context, "client", start)
     del context.cluster.previous_executables["client"]
