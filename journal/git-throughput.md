@@ -43,6 +43,12 @@ Each trial merge writes a root tree, which has 56 KB for 2,000 directories. `git
 | A scratch object directory for each build | Not built. Checkouts, the sandbox and target analysis would all need to know it |
 | A geometric repack, which includes unreachable objects and deletes none | Chosen. The trees become small deltas |
 
+## Result
+
+One 10-minute run of `benchmarks/run git-throughput --seed 62` on 32 idle AMD EPYC cores met both goals: a p99 of 740 ms for a
+submission (maximum 1,605 ms) and 1,907 ms from pass to push (maximum 2,848 ms). The medians, 376 and 914 ms, are near the roofline.
+The largest mirror stayed between 39 and 61 MiB. Release 0.2.0 was not run on this benchmark, so the gain over it is unknown.
+
 ## A lost run
 
 The first 10-minute run exceeded its timeout of 14 minutes, and a pipe lost its output. I guessed that 12 slots were too few, and
