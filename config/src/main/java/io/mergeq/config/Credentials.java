@@ -22,8 +22,9 @@ public record Credentials(
         return new Credentials(peerToken, Optional.empty(), UserDirectory.of(users), Map::of);
     }
 
+    /** Returns false for a ticket, which CI systems display and which therefore authenticates no call. */
     public boolean isWorkerToken(String token) {
-        return findWorkerCredential(token).isPresent();
+        return findWorkerCredential(token).filter(credential -> credential.kind() != WorkerCredential.Kind.TICKET).isPresent();
     }
 
     /** Returns what {@code token} states, if it is authentic and not revoked. */

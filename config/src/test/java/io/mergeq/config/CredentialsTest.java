@@ -50,6 +50,15 @@ class CredentialsTest {
     }
 
     @Test
+    void ticketIsVerifiedButAuthenticatesNoCall() {
+        WorkerCredential ticket = new WorkerCredential(WorkerCredential.Kind.TICKET, "~1:job-1", 0);
+        String token = ticket.createToken(cluster.peerToken()).value();
+
+        assertThat(credentials.findWorkerCredential(token)).contains(ticket);
+        assertThat(credentials.isWorkerToken(token)).isFalse();
+    }
+
+    @Test
     void reloadsChangedUsersFile() throws IOException {
         Token token = Token.generate();
         User user = new User("mei", Role.SUBMITTER, token.computeHash());
