@@ -1,5 +1,6 @@
 package io.mergeq.cli;
 
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +36,7 @@ class ArchitectureTest {
     private static final String API_MAPPING = "io.mergeq.api.mapping";
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .importPackages("io.mergeq.core", "io.mergeq.planner", "io.mergeq.api");
+            .importPackages("io.mergeq.core", "io.mergeq.planner", "io.mergeq.api", "io.mergeq.coordinator");
     private static final Class<?>[] GROUND_TRUTH_TYPES = {
         Payload.class,
         Submission.class,
@@ -124,6 +125,23 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(Collections.class, "shuffle", List.class)
                 .check(CLASSES);
+    }
+
+    @Test
+    void coordinatorSubpackagesHaveNoCycle() {
+        slices().matching("io.mergeq.coordinator.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void coreValueTypesDoNotDependOnTheStateMachine() {
+        noClasses().that().resideInAnyPackage("io.mergeq.core.queue..", "io.mergeq.core.ledger..", "io.mergeq.core.mainline..")
+                .should().dependOnClassesThat().resideInAPackage("io.mergeq.core").check(CLASSES);
+    }
+
+    /** The release archive holds this module's runtime class path, which is a subset of this test's. */
+    @Test
+    void classPathHasNoFaultInjection() {
+        assertThat(new ClassFileImporter().importPackages("io.mergeq.faults")).isEmpty();
     }
 
     /** Follows subtypes, and the types of public fields and method results. */

@@ -6,7 +6,6 @@ import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,15 +72,6 @@ public final class QueueStateMachine implements SubmissionView {
     @Override
     public SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
         return branches.readSubmissionLog(knownEntry);
-    }
-
-    @Override
-    public UndecidedChanges getUndecidedChanges() {
-        return new UndecidedChanges(
-                List.copyOf(state.getPendingSubmissions().values()),
-                state.nextSequence,
-                state.getMainline().getCommit(),
-                state.timeMs);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +12,6 @@ public interface SubmissionView {
     /** Returns the submission of a pending or final change. */
     @Nullable
     Submission findSubmission(ChangeId id);
-
-    UndecidedChanges getUndecidedChanges();
 
     /** Takes constant time if {@code knownEntry} comes from an earlier call. */
     SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry);

@@ -25,9 +25,8 @@ final class Lease {
             return false;
         }
         if (!granted && nowMs >= openingStartedAtMs + grant.leaseMs()) {
-            // The session may have expired and reopened, so this grant and those in flight may list released builds. It
-            // does
-            // prove a renewal, so the grant of a later heartbeat is valid.
+            // The session may have expired and reopened, so this grant and those in flight may list released builds.
+            // It does prove a renewal, so the grant of a later heartbeat is valid.
             openingStartedAtMs = grant.heartbeatSentAtMs();
             minHeartbeatAtMs = nowMs + 1;
             return false;

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.mergeq.api.ApiException;

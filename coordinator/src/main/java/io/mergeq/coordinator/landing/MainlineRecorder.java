@@ -6,7 +6,6 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.GitException;
 import java.util.List;
 import java.util.function.Function;
@@ -67,6 +66,8 @@ final class MainlineRecorder {
         return accepted;
     }
 
+    private record UndecidedChanges(List<Submission> submissions, long nextSequence, @Nullable String mainlineCommit) {}
+
     private static UndecidedChanges readUndecidedChanges(
             QueueView queue, Function<ChangeId, Submission> submissionsById) {
         return new UndecidedChanges(
@@ -75,7 +76,6 @@ final class MainlineRecorder {
                         .map(submissionsById)
                         .toList(),
                 queue.getNextSequence(),
-                queue.getMainline().getCommit(),
-                queue.getTimeMs());
+                queue.getMainline().getCommit());
     }
 }

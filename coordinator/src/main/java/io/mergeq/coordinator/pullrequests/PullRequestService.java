@@ -13,7 +13,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.coordinator.http.PendingChangeLimit;
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.RecentOutcomes;

@@ -7,11 +7,10 @@ import io.mergeq.api.ChangeExplanation;
 import io.mergeq.codehost.reconciler.PullRequestQueue;
 import io.mergeq.codehost.reconciler.QueueEntry;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.coordinator.http.PendingChangeLimit;
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.core.Command;
-import io.mergeq.core.SubmissionView;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
@@ -43,7 +42,7 @@ record ReplicatedPullRequestQueue(
 
     @Override
     public List<QueueEntry> listPendingEntries() {
-        return service.readSubmissions(SubmissionView::getUndecidedChanges).join().submissions().stream()
+        return service.readSubmissions(view -> view.readSubmissionLog(null)).join().requireSubmissions().stream()
                 .flatMap(submission -> createEntry(submission, null).stream())
                 .toList();
     }

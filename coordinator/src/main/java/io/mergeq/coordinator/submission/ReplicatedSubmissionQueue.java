@@ -4,12 +4,10 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
-import io.mergeq.core.SubmissionView;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.submission.SubmissionQueue;
 import java.util.List;
 import java.util.Optional;
@@ -18,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link QueueService} to the blocking interface of branch submission. */
 record ReplicatedSubmissionQueue(QueueService service) implements SubmissionQueue {
-    @Override
-    public UndecidedChanges readUndecidedChanges() {
-        return service.readSubmissions(SubmissionView::getUndecidedChanges).join();
-    }
-
     @Override
     public @Nullable FinalChange findFinalChange(ChangeId id) {
         return service.getHistory().findChange(id);

@@ -25,7 +25,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The production state machine and store, without replication, planning or workers. */
-final class InMemoryQueueService implements QueueService {
+public final class InMemoryQueueService implements QueueService {
     private final QueueStore store = QueueStore.createInMemory();
     private CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
@@ -47,7 +47,7 @@ final class InMemoryQueueService implements QueueService {
     /** Counts the reads of requests, and not those that sample metrics. */
     final AtomicInteger readCount = new AtomicInteger();
 
-    synchronized Optional<Rejection> applyCommand(Command command) {
+    public synchronized Optional<Rejection> applyCommand(Command command) {
         Transition transition = store.applyEntry(
                         new CommandBatch(System.currentTimeMillis(), List.of(command)), applied -> {})
                 .get(0);

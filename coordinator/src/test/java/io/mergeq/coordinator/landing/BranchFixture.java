@@ -8,7 +8,6 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.BranchSubmitter;
@@ -65,11 +64,6 @@ final class BranchFixture implements SubmissionQueue {
     void buildAndLand(String... ids) throws IOException {
         queue.runBuilds(ids);
         queue.runLander();
-    }
-
-    @Override
-    public UndecidedChanges readUndecidedChanges() {
-        return queue.machine.getUndecidedChanges();
     }
 
     @Override

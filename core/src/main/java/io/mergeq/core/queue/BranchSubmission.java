@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A branch that a coordinator has analyzed, and the state that the analysis assumed. The queue accepts it only in that
  * state, so concurrent submissions have the result of some serial order.
  *
- * @param expectedSequence {@link UndecidedChanges#nextSequence} at the analysis
- * @param expectedMainlineCommit {@link UndecidedChanges#mainlineCommit} at the analysis
+ * @param expectedSequence {@link SubmissionLog.Read#nextSequence} at the analysis
+ * @param expectedMainlineCommit {@link SubmissionLog.Read#mainlineCommit} at the analysis
  * @param expiresAtMs the queue time from which the commit's pin may have been deleted as unused
  * @param supersedes the change to cancel in the same transition
  * @param administrator whether the submitter may supersede another user's change

@@ -24,7 +24,12 @@ public final class SubmissionLog {
             long nextSequence,
             @Nullable String mainlineCommit,
             long timeMs,
-            int rulesVersion) {}
+            int rulesVersion) {
+        /** Returns the {@link #submissions} of a read without a known entry. */
+        public List<Submission> requireSubmissions() {
+            return Objects.requireNonNull(submissions);
+        }
+    }
 
     /** One addition, replacement or removal. */
     public static final class Entry {

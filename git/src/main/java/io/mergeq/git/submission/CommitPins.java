@@ -3,7 +3,7 @@ package io.mergeq.git.submission;
 import com.google.common.collect.Lists;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.UndecidedChanges;
+import io.mergeq.core.queue.SubmissionLog;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
@@ -61,8 +61,8 @@ public final class CommitPins {
     public void deleteUnusedPins() throws GitException {
         List<MatchResult> pins =
                 PIN_NAME.matcher(mirror.listRemoteRefs(PREFIX + "*")).results().toList();
-        UndecidedChanges undecided = queue.readUndecidedChanges();
-        Set<String> usedPins = collectPins(undecided.submissions().stream());
+        SubmissionLog.Read undecided = queue.readSubmissionLog(null);
+        Set<String> usedPins = collectPins(undecided.requireSubmissions().stream());
         List<MatchResult> candidates =
                 pins.stream().filter(pin -> !usedPins.contains(pin.group())).toList();
         if (candidates.isEmpty()) {

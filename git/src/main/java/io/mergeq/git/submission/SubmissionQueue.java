@@ -6,16 +6,12 @@ import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated queue, as branch submission uses it. Methods block, and throw an unchecked exception without a quorum. */
 public interface SubmissionQueue {
-    /** Reads linearizably. */
-    UndecidedChanges readUndecidedChanges();
-
     /** Finds any change that was final at the latest read. */
     @Nullable
     FinalChange findFinalChange(ChangeId id);

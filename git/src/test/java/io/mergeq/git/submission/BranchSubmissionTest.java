@@ -108,7 +108,7 @@ class BranchSubmissionTest {
                         remote.resolveRevision("a"),
                         remote.resolveRevision("main"),
                         branch.analysis().pin());
-        assertThat(queue.readUndecidedChanges().submissions().get(0).payload())
+        assertThat(queue.readSubmissionLog(null).submissions().get(0).payload())
                 .isEqualTo(new Payload("git/1", expected, List.of()));
         assertThat(queue.landChange("a")).containsExactly("a");
     }
@@ -142,7 +142,7 @@ class BranchSubmissionTest {
         AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
 
         assertThat(queue.submitRef("again", "a")).isEqualTo(new SubmissionResult.Accepted(change.getId()));
-        assertThat(queue.readUndecidedChanges().nextSequence()).isEqualTo(1);
+        assertThat(queue.readSubmissionLog(null).nextSequence()).isEqualTo(1);
     }
 
     @Test
@@ -203,7 +203,7 @@ class BranchSubmissionTest {
 
         queue.submitter.warmUpCaches(mainline);
 
-        assertThat(queue.readUndecidedChanges().submissions()).isEmpty();
+        assertThat(queue.readSubmissionLog(null).submissions()).isEmpty();
         assertThat(queue.listPinnedCommits()).isEmpty();
     }
 
@@ -247,7 +247,7 @@ class BranchSubmissionTest {
                 .forEach((ref, message) -> assertThatThrownBy(() -> queue.submitRef("id", ref))
                         .isInstanceOf(InvalidBranchException.class)
                         .hasMessageContaining(message));
-        assertThat(queue.readUndecidedChanges().nextSequence()).isZero();
+        assertThat(queue.readSubmissionLog(null).nextSequence()).isZero();
     }
 
     @Test

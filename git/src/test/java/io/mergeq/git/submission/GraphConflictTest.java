@@ -101,7 +101,7 @@ class GraphConflictTest {
         TargetAnalyzer analyzer = TargetAnalyzer.create(queue.mirror, RepositoryConfig.of(queue.remote.getUrl()));
         TargetImpact impact = MainlineInspector.computeMainlineImpact(
                 analyzer.analyzeDiff(oldCommit, queue.mirror.fetchMainline()),
-                queue.readUndecidedChanges().submissions());
+                queue.readSubmissionLog(null).submissions());
 
         assertThat(impact.targets()).containsExactly("X", "Y", "graph");
         assertThat(impact.extendsGraph()).isTrue();

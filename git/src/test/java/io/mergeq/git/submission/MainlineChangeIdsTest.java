@@ -31,7 +31,7 @@ class MainlineChangeIdsTest {
                         result -> assertThat(result.rejection().reason())
                                 .isEqualTo(Rejection.Reason.CONFLICTING_CONTENT));
 
-        assertThat(restored.readUndecidedChanges().submissions()).isEmpty();
+        assertThat(restored.readSubmissionLog(null).submissions()).isEmpty();
         assertThat(restored.listPinnedCommits()).isEqualTo(pinnedCommits);
         restored.submitRef("new", "moved");
         assertThat(restored.landChange("new")).containsExactly("second");

@@ -20,7 +20,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.core.queue.UndecidedChanges;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
@@ -165,7 +164,7 @@ final class TestQueue implements SubmissionQueue {
 
     private void observeMainline(List<LandingIntent.Member> landed) throws IOException {
         MainlineUpdate update = new MainlineUpdate(
-                readUndecidedChanges().mainlineCommit(),
+                readSubmissionLog(null).mainlineCommit(),
                 remote.resolveRevision("main"),
                 false,
                 List.of(),
@@ -173,13 +172,8 @@ final class TestQueue implements SubmissionQueue {
                 landed,
                 List.of());
         assertThat(executeCommand(new MainlineCommand.UpdateMainline(
-                        update, readUndecidedChanges().nextSequence())))
+                        update, readSubmissionLog(null).nextSequence())))
                 .isEmpty();
-    }
-
-    @Override
-    public synchronized UndecidedChanges readUndecidedChanges() {
-        return machine.getUndecidedChanges();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.mergeq.coordinator.http;
+package io.mergeq.coordinator.submission;
 
 import com.google.common.collect.Lists;
 import io.mergeq.api.ApiException;
@@ -48,7 +48,7 @@ public final class PendingChangeLimit {
     }
 
     /** Throws {@link ErrorCode#QUEUE_FULL} unless the queue has capacity for those of {@code submissions} that are new. */
-    void admitSubmissions(List<Submission> submissions) {
+    public void admitSubmissions(List<Submission> submissions) {
         long byteCount = 0;
         for (Submission submission : submissions) {
             byteCount += HeapSizes.estimateBytes(submission)

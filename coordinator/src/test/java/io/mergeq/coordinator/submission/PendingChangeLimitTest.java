@@ -1,5 +1,7 @@
-package io.mergeq.coordinator.http;
+package io.mergeq.coordinator.submission;
 
+import io.mergeq.coordinator.http.InMemoryQueueService;
+import io.mergeq.api.ApiException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +30,7 @@ class PendingChangeLimitTest {
         assertThatThrownBy(() -> submitChange("new", 0))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL)
                 .hasMessageContaining("1000000 bytes");
-        ServerFixture.assertErrorCode(ErrorCode.QUEUE_FULL, () -> limit.admitBranch(new ChangeId("new")));
+        assertThatThrownBy(() -> limit.admitBranch(new ChangeId("new"))).isInstanceOf(ApiException.class).hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL);
         submitChange("c0", 100_000);
 
         cancelChange("c0");
