@@ -1,8 +1,8 @@
 package io.mergeq.cli;
 
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -129,13 +129,21 @@ class ArchitectureTest {
 
     @Test
     void coordinatorSubpackagesHaveNoCycle() {
-        slices().matching("io.mergeq.coordinator.(*)..").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.mergeq.coordinator.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
     }
 
     @Test
     void coreValueTypesDoNotDependOnTheStateMachine() {
-        noClasses().that().resideInAnyPackage("io.mergeq.core.queue..", "io.mergeq.core.ledger..", "io.mergeq.core.mainline..")
-                .should().dependOnClassesThat().resideInAPackage("io.mergeq.core").check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.mergeq.core.queue..", "io.mergeq.core.ledger..", "io.mergeq.core.mainline..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.mergeq.core")
+                .check(CLASSES);
     }
 
     /** The release archive holds this module's runtime class path, which is a subset of this test's. */

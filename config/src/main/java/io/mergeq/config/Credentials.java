@@ -24,7 +24,9 @@ public record Credentials(
 
     /** Returns false for a ticket, which CI systems display and which therefore authenticates no call. */
     public boolean isWorkerToken(String token) {
-        return findWorkerCredential(token).filter(credential -> credential.kind() != WorkerCredential.Kind.TICKET).isPresent();
+        return findWorkerCredential(token)
+                .filter(credential -> credential.kind() != WorkerCredential.Kind.TICKET)
+                .isPresent();
     }
 
     /** Returns what {@code token} states, if it is authentic and not revoked. */

@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
@@ -9,6 +8,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.submission.BranchRequest;

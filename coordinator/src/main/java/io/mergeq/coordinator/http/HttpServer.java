@@ -1,12 +1,12 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.coordinator.submission.PendingChangeLimit;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
 import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.OpenApiDocument;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
@@ -22,6 +22,7 @@ import io.mergeq.coordinator.reporting.ChangeSearch;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.reporting.StatisticsReporter;
 import io.mergeq.coordinator.submission.BranchService;
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.replication.MembershipService;
 import java.time.Clock;
 import java.util.List;
@@ -118,10 +119,13 @@ public final class HttpServer implements AutoCloseable {
                         links,
                         CodeHostSignInRoutes.registerRoutes(routes, config, authenticator, links))
                 .registerRoutes(router);
+        Optional<CodeHostConfig> codeHost = config.repository().flatMap(RepositoryConfig::codeHost);
         Optional<BranchService> branches = repository.map(RepositoryServices::branches);
         repository
                 .flatMap(RepositoryServices::pullRequests)
-                .ifPresent(pullRequests -> new WebhookRoutes(config, service, pullRequests).registerRoutes(routes));
+                .ifPresent(pullRequests -> new WebhookRoutes(
+                                peers, codeHost.orElseThrow(), service, pullRequests::acceptHint)
+                        .registerRoutes(routes));
         new HealthRoutes(service).registerRoutes(routes);
         routes.get(
                 "/metrics",
@@ -131,8 +135,7 @@ public final class HttpServer implements AutoCloseable {
 
         PendingChangeLimit pendingLimit = PendingChangeLimit.create(service, config.limits());
         new SubmissionRoutes(service, pendingLimit, branches.isPresent()).registerRoutes(router);
-        new BranchRoutes(pendingLimit, branches, config.repository().flatMap(RepositoryConfig::codeHost))
-                .registerRoutes(router);
+        new BranchRoutes(pendingLimit, branches, codeHost).registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
         new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, outcomes, clock)).registerRoutes(router);

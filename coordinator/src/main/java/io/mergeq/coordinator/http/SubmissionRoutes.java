@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.http;
 
-import io.mergeq.coordinator.submission.PendingChangeLimit;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.mergeq.api.ApiException;
@@ -12,6 +11,7 @@ import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.SubmitResponse;
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.Command;
 import io.mergeq.core.Rejection;
 import io.mergeq.core.queue.ChangeId;

@@ -8,19 +8,15 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
-import io.mergeq.config.CoordinatorConfig;
-import io.mergeq.config.Peer;
-import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.coordinator.pullrequests.PullRequestService;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** Receives the code host's webhooks. A follower passes them to the leader in one attempt, because polling covers a loss. */
 final class WebhookRoutes {
@@ -32,34 +28,33 @@ final class WebhookRoutes {
 
     private static final int MAX_CONCURRENT_WEBHOOKS = 64;
 
-    private final CoordinatorConfig config;
+    private final PeerDirectory peers;
     private final CodeHostConfig codeHost;
     private final QueueService service;
-    private final PullRequestService pullRequests;
+    private final Predicate<WebhookHint> hintReceiver;
     private final HttpClient client;
-    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_WEBHOOKS);
+    private final RequestLimit limit = new RequestLimit(MAX_CONCURRENT_WEBHOOKS, "webhooks");
 
-    WebhookRoutes(CoordinatorConfig config, QueueService service, PullRequestService pullRequests) {
-        this.config = config;
-        this.codeHost = config.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
+    /** {@code hintReceiver} returns false if this coordinator runs no reconciler. */
+    WebhookRoutes(
+            PeerDirectory peers, CodeHostConfig codeHost, QueueService service, Predicate<WebhookHint> hintReceiver) {
+        this.peers = peers;
+        this.codeHost = codeHost;
         this.service = service;
-        this.pullRequests = pullRequests;
+        this.hintReceiver = hintReceiver;
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        config.tls().ifPresent(tls -> builder.sslContext(tls.trust().createSslContext()));
+        peers.config().tls().ifPresent(tls -> builder.sslContext(tls.trust().createSslContext()));
         this.client = builder.build();
     }
 
     void registerRoutes(RoutesConfig routes) {
         routes.post(WebhookHint.PATH, context -> {
-            if (!permits.tryAcquire()) {
-                throw new ApiException(
-                        ErrorCode.OVERLOADED, MAX_CONCURRENT_WEBHOOKS + " webhooks are already in progress");
-            }
+            limit.acquirePermit();
             try {
                 receiveWebhook(context);
             } finally {
-                permits.release();
+                limit.releasePermit();
             }
         });
     }
@@ -76,9 +71,12 @@ final class WebhookRoutes {
                     WebhookHint.SIGNATURE_HEADER + " is missing or does not match webhook_secret");
         }
         try {
-            if (!pullRequests.acceptHint(WebhookHint.parse(body, codeHost.label()))
+            if (!hintReceiver.test(WebhookHint.parse(body, codeHost.label()))
                     && context.header(FORWARDED_HEADER) == null) {
-                findLeader().ifPresent(leader -> forwardWebhook(leader, body));
+                service.getNodeStatus()
+                        .leaderId()
+                        .flatMap(peers::findUrl)
+                        .ifPresent(leaderUrl -> forwardWebhook(leaderUrl, body));
             }
         } catch (JsonProcessingException e) {
             throw ApiException.forField("body", "must be JSON; set the webhook's content type to application/json");
@@ -86,18 +84,10 @@ final class WebhookRoutes {
         context.status(HttpStatus.NO_CONTENT);
     }
 
-    private Optional<Peer> findLeader() {
-        return service.getNodeStatus()
-                .leaderId()
-                .flatMap(id -> config.peers().stream()
-                        .filter(peer -> peer.id().equals(id))
-                        .findFirst());
-    }
-
-    private void forwardWebhook(Peer leader, byte[] body) {
-        HttpRequest request = HttpRequest.newBuilder(config.getHttpUrl(leader).resolve(WebhookHint.PATH))
+    private void forwardWebhook(URI leaderUrl, byte[] body) {
+        HttpRequest request = HttpRequest.newBuilder(leaderUrl.resolve(WebhookHint.PATH))
                 .timeout(FORWARD_TIMEOUT)
-                .header(FORWARDED_HEADER, config.nodeId())
+                .header(FORWARDED_HEADER, peers.config().nodeId())
                 .header(WebhookHint.SIGNATURE_HEADER, WebhookHint.computeSignature(codeHost.webhookSecret(), body))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();

@@ -66,7 +66,10 @@ final class MainlineRecorder {
         return accepted;
     }
 
-    private record UndecidedChanges(List<Submission> submissions, long nextSequence, @Nullable String mainlineCommit) {}
+    private record UndecidedChanges(
+            List<Submission> submissions,
+            long nextSequence,
+            @Nullable String mainlineCommit) {}
 
     private static UndecidedChanges readUndecidedChanges(
             QueueView queue, Function<ChangeId, Submission> submissionsById) {

@@ -8,11 +8,14 @@ import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.RecoveryPlan;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Accepts every change, except the removal of a node that is no member. */
 final class InMemoryMembershipService implements MembershipService {
+    final Map<String, URI> announcedUrls = new ConcurrentHashMap<>();
     private volatile Membership membership;
 
     InMemoryMembershipService(List<Peer> peers) {
@@ -26,7 +29,7 @@ final class InMemoryMembershipService implements MembershipService {
 
     @Override
     public Optional<URI> findHttpUrl(String memberId) {
-        return Optional.empty();
+        return Optional.ofNullable(announcedUrls.get(memberId));
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.submission;
 
-import io.mergeq.coordinator.http.InMemoryQueueService;
-import io.mergeq.api.ApiException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.Command;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.queue.ChangeId;
@@ -30,7 +30,9 @@ class PendingChangeLimitTest {
         assertThatThrownBy(() -> submitChange("new", 0))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL)
                 .hasMessageContaining("1000000 bytes");
-        assertThatThrownBy(() -> limit.admitBranch(new ChangeId("new"))).isInstanceOf(ApiException.class).hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL);
+        assertThatThrownBy(() -> limit.admitBranch(new ChangeId("new")))
+                .isInstanceOf(ApiException.class)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL);
         submitChange("c0", 100_000);
 
         cancelChange("c0");
