@@ -42,6 +42,22 @@ Considered and not built:
 | Move a deferred change to the tail | It needs a new matching failure behind its former dependents, which about doubles its time to fail |
 | Hold every change in an outage | It discards the order and the running builds, and waits 1,110 s for a pass |
 
+## Quiet queues
+
+The rule above was measured on busy queues only. The docs' example, 200 changes an hour with builds of 5 to 10 minutes, went from
+a p99 of 9.9 to 55.8 minutes. Its checks last 1,110 s, so every check in advance was cancelled at twice the mean build, while a
+failure was waiting for it. These are means of four seeds of `peak` at lower rates, and one seed of that example:
+
+| Rule | Example, p99 | 60 an hour: p99, `fail_p95_min`, build minutes | 150 an hour | 300 an hour, p99 |
+| --- | --- | --- | --- | --- |
+| Release 0.2 | 9.9 | 24.9, 29.5, 41 | 25.2, 27.0, 52 | 28.5 |
+| Checks in advance only on a busy queue | 55.8 | 25.5, 46.9, 45 | 25.8, 30.1, 60 | 27.6 |
+| A check that a failure awaits is not cancelled | 23.3 | 25.5, 46.9, 45 | 25.8, 30.1, 60 | 27.6 |
+| The same, and one check in advance per 32 free slots (chosen) | 17.7 | 24.9, 28.5, 59 | 25.3, 26.0, 66 | 27.7 |
+| The same, per 8 free slots | 17.2 | 24.9, 29.9, 71 | 25.0, 26.1, 79 | 28.0 |
+
+The example's remaining loss is the length of one simulated check, for which every rejection now waits.
+
 ## What the tests and runs found
 
 - A retry funded shortly *before* a batched check first counted as the third build. A seeded test with random faults ended an

@@ -4,6 +4,7 @@ import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
@@ -34,7 +35,12 @@ final class CheckScheduler {
     private static final int BUILDS_PER_PERIODIC_CHECK = 32;
     private static final int MAX_PERIODIC_CHECKS = 8;
 
-    /** A periodic check that runs longer saves no time. */
+    /** A quiet queue spends free slots on checks, so that one starts between the first build of a change and its hedge. */
+    private static final int FREE_SLOTS_PER_PERIODIC_CHECK = 32;
+
+    private static final int MAX_IDLE_PERIODIC_CHECKS = 24;
+
+    /** A periodic check that runs longer is cancelled, unless a failure waits for it. */
     private static final int MAX_PERIODIC_BUILD_DURATIONS = 2;
 
     private final QueueState state;
@@ -49,7 +55,11 @@ final class CheckScheduler {
 
     private int getCheckLimit(Purpose purpose) {
         if (purpose == Purpose.PERIODIC) {
-            return Math.min(MAX_PERIODIC_CHECKS, state.ledger.getChargedBuilds().size() / BUILDS_PER_PERIODIC_CHECK);
+            return Math.max(
+                    Math.min(
+                            MAX_PERIODIC_CHECKS, state.ledger.getChargedBuilds().size() / BUILDS_PER_PERIODIC_CHECK),
+                    Math.min(
+                            MAX_IDLE_PERIODIC_CHECKS, state.ledger.getFreeSlotCount() / FREE_SLOTS_PER_PERIODIC_CHECK));
         }
         int budget = state.ledger.getBudget();
         int limit = Math.max(
@@ -84,18 +94,26 @@ final class CheckScheduler {
 
     private void cancelUselessChecks() {
         long maxAgeMs = MAX_PERIODIC_BUILD_DURATIONS * attribution.meanPassDurationMs;
-        boolean isQueueEmpty = state.getPendingChanges().isEmpty();
-        for (AttributionCheck check : attribution.runningChecks.values()) {
-            boolean isUseless = switch (check.purpose()) {
-                case BASELINE -> isQueueEmpty;
-                case PERIODIC -> isQueueEmpty || state.isTimerDue(check.fundedAtMs() + maxAgeMs);
-                case RECOVERY, WORKER_TEST -> false;
-            };
-            if (isUseless) {
-                builds.requestCancel(
-                        Objects.requireNonNull(state.ledger.findChargedBuild(check.build())), CancelReason.PREEMPTED);
+        for (AttributionCheck check : List.copyOf(attribution.runningChecks.values())) {
+            Build build = Objects.requireNonNull(state.ledger.findChargedBuild(check.build()));
+            if (build.getRecord().state() != BuildState.RUNNING
+                    || check.purpose() == Purpose.RECOVERY
+                    || check.purpose() == Purpose.WORKER_TEST) {
+                continue;
+            }
+            boolean isOverdue = check.purpose() == Purpose.PERIODIC && state.isTimerDue(check.fundedAtMs() + maxAgeMs);
+            if (isOverdue && isBelowLimit(Purpose.BASELINE) && isAwaited(check)) {
+                attribution.runningChecks.put(check.build(), check.withPurpose(Purpose.BASELINE));
+            } else if (isOverdue || state.getPendingChanges().isEmpty()) {
+                builds.requestCancel(build, CancelReason.PREEMPTED);
             }
         }
+    }
+
+    private boolean isAwaited(AttributionCheck check) {
+        return state.getPendingChanges().stream()
+                .flatMap(change -> BuildFailure.listFailures(change).stream())
+                .anyMatch(failure -> failure.isCoveredBy(check));
     }
 
     private void fundPeriodicCheck() {
@@ -195,8 +213,11 @@ final class CheckScheduler {
     }
 
     private boolean hasSlotFor(Purpose purpose) {
-        return state.ledger.countUnusedBudget() > 0
-                && streamRunningChecks(purpose).count() < getCheckLimit(purpose);
+        return state.ledger.countUnusedBudget() > 0 && isBelowLimit(purpose);
+    }
+
+    private boolean isBelowLimit(Purpose purpose) {
+        return streamRunningChecks(purpose).count() < getCheckLimit(purpose);
     }
 
     private boolean hasSpareCapacity() {

@@ -43,14 +43,12 @@ public final class RestoredQueue implements Closeable {
             leaseMs = ledger.getSessions().stream()
                     .mapToLong(WorkerSession::leaseMs)
                     .reduce(configuredLeaseMs, Math::max);
-            store.applyEntry(new CommandBatch(nowMs, createClosingCommands(ledger)), transition -> {});
             // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
-            store.startEpoch(store.getView().getTimeMs());
-            SessionId session = SessionId.PREVIOUS_EPOCH;
-            List<Command> commands = List.of(
-                    new Command.OpenSession(session, session.value(), 1, leaseMs),
-                    new Command.SetSessionSuspected(session, true));
-            store.applyEntry(new CommandBatch(nowMs, commands), transition -> {});
+            store.startEpoch(Math.max(nowMs, store.getView().getTimeMs()));
+            store.applyEntry(
+                    new CommandBatch(
+                            nowMs, createRestoreCommands(store.getView().getLedger(), leaseMs)),
+                    transition -> {});
         } catch (RuntimeException e) {
             store.close();
             throw new IOException("cannot load " + archive + ": " + e.getMessage(), e);
@@ -94,9 +92,15 @@ public final class RestoredQueue implements Closeable {
         directory.close();
     }
 
-    /** Cancels the builds before it closes their sessions, because a lost build can count against its change. */
-    private static List<Command> createClosingCommands(SlotLedger ledger) {
+    /**
+     * Opens the session that blocks funding first, because the state machine funds checks itself. Cancels the builds before it
+     * closes their sessions, because a lost build can count against its change.
+     */
+    private static List<Command> createRestoreCommands(SlotLedger ledger, long leaseMs) {
         List<Command> commands = new ArrayList<>();
+        SessionId placeholder = SessionId.PREVIOUS_EPOCH;
+        commands.add(new Command.OpenSession(placeholder, placeholder.value(), 1, leaseMs));
+        commands.add(new Command.SetSessionSuspected(placeholder, true));
         commands.add(new Command.PauseLanding(
                 "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore"));
         for (Build build : ledger.getChargedBuilds()) {
@@ -104,7 +108,9 @@ public final class RestoredQueue implements Closeable {
             commands.add(new Command.FinishBuild(
                     build.getId(), build.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));
         }
-        ledger.getSessions().forEach(session -> commands.add(new Command.CloseSession(session.id())));
+        ledger.getSessions().stream()
+                .filter(session -> !session.id().equals(placeholder))
+                .forEach(session -> commands.add(new Command.CloseSession(session.id())));
         return commands;
     }
 }

@@ -18,7 +18,7 @@ public record AttributionCheck(
     public enum Purpose {
         /** Whether the targets also fail without the changes whose builds failed. */
         BASELINE,
-        /** The same, in advance, for the targets of the builds that a busy queue has just funded. */
+        /** The same, in advance, for the targets of the builds that were just funded. */
         PERIODIC,
         /** Whether the mainline has recovered. */
         RECOVERY,
@@ -32,5 +32,9 @@ public record AttributionCheck(
 
     public boolean coversTarget(String target) {
         return targets.get(0).equals(ChangeSpec.ALL_TARGETS) || Collections.binarySearch(targets, target) >= 0;
+    }
+
+    public AttributionCheck withPurpose(Purpose newPurpose) {
+        return new AttributionCheck(build, newPurpose, workerName, fundedAtMs, targets, trigger);
     }
 }

@@ -10,6 +10,7 @@ import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.planner.Policy;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,6 +65,20 @@ class FailureAttributionTest {
         farm.runMinutes(90);
 
         assertThat(farm.listChanges(FinalState.LANDED)).hasSize(changeCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 25})
+    void quietQueueFailsADefectiveChangeAsSoonAsOneCheckHasPassed(int checkMinutes) {
+        VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 1, 100);
+        farm.submitChanges("first", 4, 4);
+        farm.runMinutes(11);
+        VirtualFarm.Result check = new VirtualFarm.Result(PASS.report(), Duration.ofMinutes(checkMinutes));
+        farm.setModel(run -> run.tree().contains("defective") ? createFailure("t0") : check);
+        farm.submitChange("defective", "t0");
+        farm.runMinutes(Math.max(checkMinutes, 20) + 1);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("defective");
     }
 
     @Test
