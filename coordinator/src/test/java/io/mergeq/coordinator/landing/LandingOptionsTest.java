@@ -105,14 +105,15 @@ class LandingOptionsTest {
         queue.submitChange("a", "x/a", "1");
         queue.submitChange("b", "x/b", "1");
         queue.submitChange("c", "y/c", "1");
-        queue.runBuilds("a", "b", "c");
+        queue.submitChange(queue.remote.createBranch("child", Map.of("z/child", "1")), "z", "a");
+        queue.runBuilds("a", "b", "c", "child");
 
         queue.runLander();
         queue.assertLanded("c");
 
         blocked.clear();
         queue.runLander();
-        queue.assertLanded("c", "a", "b");
+        queue.assertLanded("c", "a", "b", "child");
     }
 
     private void setOptions(LandingOptions options) throws IOException {
