@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The mirrors of one repository's submodules, in a directory beside its own mirror. Thread-safe. */
@@ -30,8 +31,14 @@ public final class SubmoduleMirrors {
     }
 
     /** Returns a mirror of {@code url}, a value of {@code .gitmodules}, that holds {@code commit}. */
-    public Mirror fetchCommit(String url, String commit) throws IOException {
-        Mirror mirror = openMirror(resolveUrl(parentUrl, url));
+    public Mirror fetchCommit(String url, String commit, Set<String> landedUrls) throws IOException {
+        String resolvedUrl = resolveUrl(parentUrl, url);
+        // A change could otherwise read any repository that the worker's credentials can read.
+        if (NETWORK_URL.matcher(resolvedUrl).matches() && !landedUrls.contains(url)) {
+            throw new GitException(INVALID_SUBMODULE + ": the mainline's .gitmodules does not list "
+                    + Git.redactCredentials(url) + "; first land a change that only adds its entry to that file");
+        }
+        Mirror mirror = openMirror(resolvedUrl);
         synchronized (mirror) {
             if (!mirror.containsCommits(List.of(commit))) {
                 mirror.mirrorRefs("+refs/heads/*:refs/remotes/origin/*", "+refs/tags/*:refs/tags/*");

@@ -3,8 +3,6 @@ package io.mergeq.coordinator.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
-import io.mergeq.api.ApiException;
-import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.codehost.signin.OAuthClient;
 import io.mergeq.codehost.signin.SignInException;
@@ -20,7 +18,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,7 +35,7 @@ final class CodeHostSignInRoutes {
     private final OAuthClient client;
     private final Authenticator authenticator;
     private final SignInLinks links;
-    private final Semaphore callbackPermits = new Semaphore(MAX_CALLBACK_COUNT);
+    private final RequestLimit callbacks = new RequestLimit(MAX_CALLBACK_COUNT, "sign-ins");
 
     private CodeHostSignInRoutes(OAuthClient client, Authenticator authenticator, SignInLinks links) {
         this.client = client;
@@ -74,11 +71,7 @@ final class CodeHostSignInRoutes {
     }
 
     private void serveCallback(Context context) {
-        if (!callbackPermits.tryAcquire()) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "the coordinator is at its limit of " + MAX_CALLBACK_COUNT + " sign-ins; reload the page");
-        }
+        callbacks.acquirePermit();
         try {
             setCookie(context, "", Duration.ZERO);
             context.contentType("text/plain; charset=utf-8").header("X-Content-Type-Options", "nosniff");
@@ -86,7 +79,7 @@ final class CodeHostSignInRoutes {
         } catch (SignInException e) {
             context.status(HttpStatus.FORBIDDEN).result("The sign-in failed: " + e.getMessage() + "\n");
         } finally {
-            callbackPermits.release();
+            callbacks.releasePermit();
         }
     }
 

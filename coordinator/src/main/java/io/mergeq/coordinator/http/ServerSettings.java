@@ -17,8 +17,8 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The connector, threads and error handlers of Javalin and Jetty. */
 final class ServerSettings {
-    /** Threads beyond the limits on writes and on blocking reads, so that refusals and health probes are answered under overload. */
-    private static final int SPARE_THREAD_COUNT = 64;
+    /** Threads beyond the limits on writes and on blocking reads, for anonymous requests, refusals and health probes. */
+    private static final int SPARE_THREAD_COUNT = 192;
 
     private static final int ACCEPT_QUEUE_SIZE = 1_024;
 

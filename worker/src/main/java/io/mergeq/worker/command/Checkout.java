@@ -10,9 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +65,11 @@ final class Checkout {
 
     /** Makes the working tree equal to {@code commit}, with its submodules and no other file. */
     void resetToCommit(String commit, String mainlineCommit) throws IOException, InterruptedException {
+        resetTree(commit, mainlineCommit);
+        checkOutSubmodules(commit, mainlineCommit, Set.of());
+    }
+
+    private void resetTree(String commit, String mainlineCommit) throws IOException, InterruptedException {
         if (!created || !tryIncrementalReset(commit)) {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
@@ -73,7 +83,6 @@ final class Checkout {
                 gitDirectory.resolve("index"), buildGitDirectory.resolve("index"), StandardCopyOption.COPY_ATTRIBUTES);
         Files.writeString(
                 buildGitDirectory.resolve("packed-refs"), mirror.getCloneRefs().formatPackedRefs(mainlineCommit));
-        checkOutSubmodules(commit);
     }
 
     /** Returns the directories outside the working tree that its git commands read. They hold no credentials. */
@@ -114,15 +123,31 @@ final class Checkout {
         return git.runCommand("checkout", "--quiet", "--force", "--detach", commit);
     }
 
-    private void checkOutSubmodules(String commit) throws IOException, InterruptedException {
+    /**
+     * Checks out the submodules of {@code commit} recursively.
+     *
+     * @param landedCommit the commit of this repository that the mainline has, if any
+     * @param inheritedUrls the URLs that the landed commits of the enclosing repositories list
+     */
+    private void checkOutSubmodules(String commit, @Nullable String landedCommit, Set<String> inheritedUrls)
+            throws IOException, InterruptedException {
         submoduleCheckouts.clear();
-        for (Submodule submodule : Submodule.listSubmodules(git, commit)) {
+        List<Submodule> submodules = Submodule.listSubmodules(git, commit);
+        Set<String> landedUrls = new HashSet<>(inheritedUrls);
+        Map<String, String> landedCommitsByPath = new HashMap<>();
+        if (!submodules.isEmpty() && landedCommit != null && mirror.containsCommits(List.of(landedCommit))) {
+            landedUrls.addAll(Submodule.listUrls(git, landedCommit));
+            Submodule.listSubmodules(git, landedCommit)
+                    .forEach(landed -> landedCommitsByPath.put(landed.path(), landed.commit()));
+        }
+        for (Submodule submodule : submodules) {
             if (submodule.url() != null) {
                 Checkout checkout = new Checkout(
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
-                        mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit()));
-                checkout.resetToCommit(submodule.commit(), submodule.commit());
+                        mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
+                checkout.resetTree(submodule.commit(), submodule.commit());
+                checkout.checkOutSubmodules(submodule.commit(), landedCommitsByPath.get(submodule.path()), landedUrls);
                 submoduleCheckouts.add(checkout);
             }
         }

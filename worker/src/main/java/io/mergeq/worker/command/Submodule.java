@@ -5,6 +5,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.SubmoduleMirrors;
 import io.mergeq.git.TreeEntry;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ record Submodule(String path, String commit, @Nullable String url) {
     private static final String ENTRY_PREFIX = "160000 commit ";
 
     static List<Submodule> listSubmodules(Git git, String commit) throws GitException {
-        if (TreeEntry.findEntries(git, commit, List.of(SETTINGS_FILE)).isEmpty()) {
+        if (!hasSettings(git, commit)) {
             return List.of();
         }
         Map<String, String> urlsByPath = readUrls(git, commit);
@@ -29,6 +30,15 @@ record Submodule(String path, String commit, @Nullable String url) {
                 .map(entry -> entry.substring(ENTRY_PREFIX.length()).split("\t", 2))
                 .map(fields -> new Submodule(fields[1], fields[0], urlsByPath.get(fields[1])))
                 .toList();
+    }
+
+    /** Returns the URLs in {@code .gitmodules}, also of entries whose path is not in the tree yet. */
+    static Collection<String> listUrls(Git git, String commit) throws GitException {
+        return hasSettings(git, commit) ? readUrls(git, commit).values() : List.of();
+    }
+
+    private static boolean hasSettings(Git git, String commit) throws GitException {
+        return !TreeEntry.findEntries(git, commit, List.of(SETTINGS_FILE)).isEmpty();
     }
 
     private static Map<String, String> readUrls(Git git, String commit) throws GitException {

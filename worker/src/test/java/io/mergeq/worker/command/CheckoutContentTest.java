@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,23 @@ class CheckoutContentTest {
     }
 
     @Test
+    void fetchesASubmoduleOverTheNetworkOnlyIfTheMainlineListsItsUrl() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        String commit = library.pushToMainline(Map.of("file", "private\n"));
+        try (GitHttpServer server = new GitHttpServer(library);
+                ExecutorFixture fixture = createFixture("cat a/lib/file")) {
+            String settings = "[submodule \"lib\"]\npath = a/lib\nurl = " + server.getUrl() + "\n";
+            assertThat(runBuild(fixture, createSubmoduleChange(commit, settings)))
+                    .contains("mergeq: failed", "does not list")
+                    .doesNotContain("private");
+
+            remote.pushToMainline(Map.of(".gitmodules", settings));
+            assertThat(runBuild(fixture, createSubmoduleChange(library.pushToMainline(Map.of("other", "x")), settings)))
+                    .endsWith("private\nmergeq: passed\n");
+        }
+    }
+
+    @Test
     void hasContentOfLfsFiles() throws IOException {
         String content = "large content\n";
         String hash = Hashing.sha256().hashString(content, UTF_8).toString();
@@ -108,9 +126,12 @@ class CheckoutContentTest {
     }
 
     private GitChange createSubmoduleChange(String commit) throws IOException {
+        return createSubmoduleChange(commit, "[submodule \"lib.name\"]\npath = a/lib\nurl = ../library/remote.git\n");
+    }
+
+    private GitChange createSubmoduleChange(String commit, String settings) throws IOException {
         String base = remote.checkOutRevision("main");
-        remote.writeFiles(
-                Map.of(".gitmodules", "[submodule \"lib.name\"]\npath = a/lib\nurl = ../library/remote.git\n"));
+        remote.writeFiles(Map.of(".gitmodules", settings));
         Files.createDirectories(remote.getCloneDirectory().resolve("a/lib"));
         remote.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + commit + ",a/lib");
         return new GitChange("module", remote.commitAndPush("module-" + commit, "Add a submodule"), List.of(base));
