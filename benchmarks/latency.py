@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print the latency tables of docs/latency.md, and write its plots."""
+"""Print tables of simulated latency by profile and policy, and write plots against load and budget."""
 
 import argparse
 import json

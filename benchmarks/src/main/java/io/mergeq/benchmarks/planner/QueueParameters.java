@@ -14,9 +14,8 @@ public class QueueParameters {
     @Param({"300", "3000"})
     public int headCount = 300;
 
-    /** Returns 800 for 300 heads. */
     int getBuildCount() {
-        return headCount * 8 / 3;
+        return 2 * headCount;
     }
 
     /**

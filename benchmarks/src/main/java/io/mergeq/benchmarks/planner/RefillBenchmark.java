@@ -2,6 +2,7 @@ package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.Build;
 import io.mergeq.core.Command;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.List;
@@ -28,7 +29,10 @@ public class RefillBenchmark extends PlannerMicrobenchmark {
 
     @Benchmark
     public List<Command> refillSlot() {
-        Build build = queue.getOldestBuild();
+        Build build = queue.getView().getLedger().getChargedBuilds().stream()
+                .filter(charged -> charged.getKind() != BuildKind.MAINLINE_CHECK)
+                .findFirst()
+                .orElseThrow();
         planner.observeTransition(queue.applyCommand(new Command.PreemptBuild(build.getId())));
         planner.observeTransition(queue.applyCommand(SyntheticQueue.createReport(build, BuildResult.CANCELLED)));
         return queue.runRound(planner);
