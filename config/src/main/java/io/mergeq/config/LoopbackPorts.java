@@ -13,7 +13,7 @@ public final class LoopbackPorts {
     private static final int MIN_PORT = 10_000;
     private static final int MAX_PORT = 16_000;
     private static final int MAX_ATTEMPTS = 100;
-    private static final int PARTITION_COUNT = 4;
+    private static final int PARTITION_COUNT = 12;
 
     private LoopbackPorts() {}
 
