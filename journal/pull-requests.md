@@ -51,3 +51,16 @@ All runs shared 32 cores with other work. At a mean load of 75, without faults, 
 as merged 3.7 s and 25.5 s. The goals for p99 are 3 s and 10 s. In a later run Gitea's own log showed pushes of 0.7 s at p50 and up to 11.6 s, and reads of one pull
 request of 50 ms and up to 5 s, so the machine's load probably explains the tails. After the first run, the test Gitea got an in-memory webhook queue, on the guess that its default
 queue is polled slowly while idle. That gain has not been measured.
+
+Reading the code then showed three waits of mergeq's own. The requests for one pull request ran in sequence, the check before landing read pull requests
+one at a time, and the status was written before the merge. These now overlap or are reordered, and 8 threads read instead of 4. Each row is one run of
+`--fault-interval-s 0 --scenarios 150`. The loads differ too much to attribute a gain to the changes, together or alone.
+
+| Code | Load on 32 cores | Label to queued, p50 and p99 | Passed build to shown as merged, p50 and p99 |
+| --- | --- | --- | --- |
+| Before | About 125 | 4.5 s, 10.0 s | 26.3 s, 42.8 s |
+| After | Mean 57, peak about 100 | 0.5 s, 2.7 s | 2.8 s, 14.4 s |
+| After | Mean 56, peak 99 | 0.7 s, 3.6 s | 2.9 s, 16.7 s |
+
+In a 25 s sample of processes at a load of 50, the leader's 7 pushes took 0.75 s on average, its fetches 0.04 s and its ref listings 0.02 s. Removing one of a
+landing's three git reads would therefore gain little. The cause of the tail was not isolated, and no run on a quiet machine exists.
