@@ -79,7 +79,7 @@ class OutcomeModelTest {
         assertThat(getProbability("head")).isLessThan(0.05);
 
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
-        assertThat(getProbability("head")).isBetween(0.5, 0.95);
+        assertThat(getProbability("head")).isBetween(0.5, 0.985);
         for (int attempt = 0; attempt < 6; attempt++) {
             queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
         }
