@@ -7,6 +7,7 @@ import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.git.submission.CommitPins;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RequiresSandbox
 class BranchSubmissionIT {
     @TempDir
     Path directory;

@@ -9,6 +9,7 @@ import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Builds in CI jobs, on a cluster of processes without workers. */
+@RequiresSandbox
 class CiJobsIT {
     private static final int BUDGET = 2;
     private static final List<String> CHANGE_IDS = List.of("a", "b", "c", "d");

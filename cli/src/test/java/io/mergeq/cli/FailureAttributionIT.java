@@ -12,6 +12,7 @@ import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real builds that fail through no fault of a change, on a cluster of processes. */
+@RequiresSandbox
 class FailureAttributionIT {
     private static final int TARGET_COUNT = 20;
 

@@ -7,6 +7,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stops the leader of a real cluster while a hook of the remote blocks its push. */
+@RequiresSandbox
 class LandingFailoverIT {
     /** Blocks the first push of the mainline until the file {@code blocked} is deleted. */
     private static final String BLOCKING_HOOK = """

@@ -7,6 +7,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.net.URI;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The log of a running build, on a cluster of processes. */
+@RequiresSandbox
 class LiveLogsIT {
     @TempDir
     Path directory;

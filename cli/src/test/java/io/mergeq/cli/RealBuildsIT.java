@@ -15,6 +15,7 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.Timings;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.net.URI;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real builds and their logs on a cluster of processes. */
+@RequiresSandbox
 class RealBuildsIT {
     private static final Timings SHORT_LEASES = new Timings(
             Timings.DEFAULT.electionTimeout(),

@@ -9,6 +9,7 @@ import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.config.PrivateFiles;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what the commands of a running cluster can reach, using only that cluster's own files and processes. */
+@RequiresSandbox
 class SandboxIT {
     private static final String NOBODY_ID = "65534";
 

@@ -2,12 +2,14 @@ package io.mergeq.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.verification.cluster.CheckResult;
 import io.mergeq.verification.cluster.Verification;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RequiresSandbox
 class GitFaultsIT {
     @Test
     void plantedBranchesGetTheirVerdictsWhileNodesAreKilledAndPaused(@TempDir Path directory) {

@@ -2,6 +2,7 @@ package io.mergeq.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import io.mergeq.config.PrivateFiles;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +26,17 @@ class BubblewrapSandboxTest {
     private final Path directory;
     private final Path checkout;
     private final Map<String, String> nodeVariables;
+
+    @BeforeAll
+    static void requireBubblewrap() throws Exception {
+        assumeTrue(
+                "true".equals(System.getenv("CI"))
+                        || new ProcessBuilder("sh", "-c", "command -v bwrap")
+                                        .start()
+                                        .waitFor()
+                                == 0,
+                "bwrap is not on PATH");
+    }
 
     BubblewrapSandboxTest(@TempDir Path directory) throws IOException {
         this.directory = directory;

@@ -8,6 +8,7 @@ import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RequiresSandbox
 class GitRestoreIT {
     @Test
     void changeThatLandedAfterTheBackupIsNotPushedAgain(@TempDir Path directory) throws IOException {

@@ -13,6 +13,7 @@ import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.git.testing.GitHttpServer;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import io.mergeq.worker.WorkerNode;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@RequiresSandbox
 class RepositoryOptionsTest {
     @TempDir
     Path directory;

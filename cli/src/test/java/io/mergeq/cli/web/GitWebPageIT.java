@@ -12,6 +12,7 @@ import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 /** Drives the page as a submitter, on a cluster with TLS and a repository. */
+@RequiresSandbox
 class GitWebPageIT {
     private static final String BUILD_COMMAND = """
             count=0

@@ -3,12 +3,14 @@ package io.mergeq.faults.pulls;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.faults.pulls.github.GitHubServer;
+import io.mergeq.git.testing.RequiresSandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
+@RequiresSandbox
 class GitHubIT extends AbstractCodeHostIT {
     private GitHubServer server;
 

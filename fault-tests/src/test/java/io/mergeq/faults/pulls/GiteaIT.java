@@ -3,6 +3,7 @@ package io.mergeq.faults.pulls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.cli.testing.InstalledPrograms;
+import io.mergeq.git.testing.RequiresSandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
+@RequiresSandbox
 class GiteaIT extends AbstractCodeHostIT {
     private GiteaServer server;
 

@@ -12,6 +12,7 @@ import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.git.testing.RequiresSandbox;
 import java.net.CookieManager;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -30,6 +31,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Signs in through a real Gitea, as a browser does. */
+@RequiresSandbox
 class SignInIT {
     private static final Pattern HIDDEN_INPUT =
             Pattern.compile("<input type=\"hidden\" name=\"(\\w+)\" value=\"([^\"]*)\"");

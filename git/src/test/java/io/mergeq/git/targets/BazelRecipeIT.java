@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the scripts of {@code recipes/bazel} on a real workspace. It is skipped unless {@code bazel} is on the path. */
+@RequiresSandbox
 class BazelRecipeIT {
     private static final Path RECIPE_DIRECTORY =
             Path.of("../recipes/bazel").toAbsolutePath().normalize();

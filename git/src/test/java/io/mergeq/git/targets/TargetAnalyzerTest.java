@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@RequiresSandbox
 class TargetAnalyzerTest {
     private static final String GRAPH = """
             format: mergeq-targets/1

@@ -9,6 +9,7 @@ import io.mergeq.config.BuildConfig;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.testing.GitHttpServer;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@RequiresSandbox
 class CheckoutContentTest {
     private final Path directory;
     private final TestRemote remote;

@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.MirrorDamage;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@RequiresSandbox
 class DamagedRepositoryTest {
     private final Path dataDirectory;
     private final TestRemote remote;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Finds a build's processes by their command line, independently of the marker that the watchdog uses. */
 @ParameterizedClass
 @EnumSource(SandboxConfig.Type.class)
+@RequiresSandbox
 class WatchdogTest {
     private static final int DESCENDANT_COUNT = 3;
 
