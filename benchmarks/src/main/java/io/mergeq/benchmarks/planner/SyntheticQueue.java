@@ -30,6 +30,8 @@ final class SyntheticQueue {
     private static final int LANDED_CHANGE_COUNT = 5;
     private static final int DEPENDENCY_WINDOW = 300;
 
+    private static final List<ChangeOutcome> LANDED_OUTCOMES = landChanges();
+
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(history);
     private long nowMs;
@@ -37,13 +39,21 @@ final class SyntheticQueue {
     SyntheticQueue(int budget) {
         applyCommand(new Command.InitializeQueue(budget));
         applyCommand(new Command.OpenSession(SESSION, "worker", budget));
+    }
+
+    /** Uses a queue of its own, because a queue in which a build has passed gives slots to checks of the mainline. */
+    private static List<ChangeOutcome> landChanges() {
+        SyntheticQueue queue = new SyntheticQueue(LANDED_CHANGE_COUNT);
         for (int index = 0; index < LANDED_CHANGE_COUNT; index++) {
             String id = "landed-" + index;
-            applyCommand(createSubmission(id, List.of(id)));
-            applyCommand(new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of()));
-            advanceTime(BUILD_DURATION_MS);
-            applyCommand(createReport(getOldestBuild(), BuildResult.PASSED));
+            queue.applyCommand(createSubmission(id, List.of(id)));
+            queue.applyCommand(new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of()));
         }
+        queue.advanceTime(BUILD_DURATION_MS);
+        for (Build build : List.copyOf(queue.getView().getLedger().getChargedBuilds())) {
+            queue.applyCommand(createReport(build, BuildResult.PASSED));
+        }
+        return queue.history.getChanges().stream().map(FinalChange::outcome).toList();
     }
 
     /** Returns a queue in which each head depends on 10 to 16 of the 300 changes before it, or on all if fewer exist. */
@@ -83,9 +93,8 @@ final class SyntheticQueue {
         if (policyName.equals(RecomputingPlanner.NAME)) {
             return new RecomputingPlanner(getView());
         }
-        List<ChangeOutcome> outcomes =
-                history.getChanges().stream().map(FinalChange::outcome).toList();
-        return requirePolicy(policyName).createPlanner(getView(), outcomes);
+
+        return requirePolicy(policyName).createPlanner(getView(), LANDED_OUTCOMES);
     }
 
     static Policy requirePolicy(String name) {

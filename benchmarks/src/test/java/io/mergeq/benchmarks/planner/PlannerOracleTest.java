@@ -69,13 +69,13 @@ class PlannerOracleTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"adaptive", "best-first", RecomputingPlanner.NAME})
-    void coldRoundFunds800BuildsThatTheStateMachineAccepts(String policy) {
+    void coldRoundFunds600BuildsThatTheStateMachineAccepts(String policy) {
         QueueParameters parameters = new QueueParameters();
         parameters.policy = policy;
         SyntheticQueue queue = parameters.createQueue();
 
         queue.runRound(queue.createPlanner(policy));
 
-        assertThat(queue.getChargedCount()).isEqualTo(800);
+        assertThat(queue.getChargedCount()).isEqualTo(600);
     }
 }
