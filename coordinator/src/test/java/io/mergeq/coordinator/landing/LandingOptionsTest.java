@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.CommitOptions;
@@ -33,6 +34,9 @@ class LandingOptionsTest {
 
     @Test
     void landsSignedMergeCommitsAcrossFailover() throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v ssh-keygen").start().waitFor() == 0,
+                "ssh-keygen is not on PATH");
         Path key = directory.resolve("key");
         assertThat(new ProcessBuilder("ssh-keygen", "-q", "-t", "ecdsa", "-N", "", "-f", key.toString())
                         .start()
