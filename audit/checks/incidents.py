@@ -28,9 +28,9 @@ def check_failure_evidence(history: History) -> Cases:
 
 
 def compute_check_limit(budget: int) -> int:
-    """Adds the checks for failures, for recovery, for quarantined workers, on a timer, and after a direct push."""
+    """Adds the checks for failures, for recovery, for quarantined workers, in advance, and after a direct push."""
     failure_check_limit = max(1, budget // 64, min(budget // 4, 12))
-    return failure_check_limit + 2 * max(1, failure_check_limit // 3) + 8 + 1
+    return failure_check_limit + 2 * max(1, failure_check_limit // 3) + min(24, budget // 32) + 1
 
 
 def check_running_checks(history: History) -> Cases:

@@ -173,7 +173,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         ),
     ],
     Promise.CHECK_LIMIT: [
-        combine_mutations(*(fund_build(70, "", build=f"b1{index}", kind="mainline_check") for index in range(13)))
+        combine_mutations(*(fund_build(70, "", build=f"b1{index}", kind="mainline_check") for index in range(5)))
     ],
     Promise.QUARANTINE: [edit_event(23, kind="probe")],
     Promise.INCIDENT_RECOVERY: [
