@@ -75,6 +75,8 @@ class Record:
     changes: dict[str, Json] = field(default_factory=dict)
     # The paths that a branch commit adds (files) and that its branch ancestors add (inherited_files), by commit id.
     branch_commits: dict[str, Json] = field(default_factory=dict)
+    # The commit, start and end of each update of a branch, by branch.
+    branch_updates: dict[str, list[Json]] = field(default_factory=dict)
     # What the build command recorded: build, change, files, has_token, exposures, start, end, exit_status.
     executions: list[Json] = field(default_factory=list)
     # The remote's mainline, oldest first: commit, parents, change, files.

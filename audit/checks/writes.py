@@ -2,6 +2,16 @@
 
 from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
+from audit.record import Json
+
+
+def list_expected_statuses(history: History, request: Json) -> list[int]:
+    """Takes the submission of a stored id. If its branch moved during the request, both statuses are correct."""
+    stored = history.record.changes[request["subject"]]
+    updates = history.record.branch_updates.get(request["body"].get("ref"), [])
+    if updates and updates[-1]["commit"] != stored["branch"]["commit"] and updates[-1]["start"] < request["end"]:
+        return [409] if updates[-1]["end"] < request["start"] else [200, 409]
+    return [200] if request["body"].get("title", stored["title"]) == stored["title"] else [409]
 
 
 def check_submissions(history: History) -> Cases:
@@ -13,9 +23,7 @@ def check_submissions(history: History) -> Cases:
             acknowledgement_times.setdefault(request["response"]["id"], request["end"])
         is_repeat = acknowledgement_times.get(change, request["end"]) < request["start"]
         if change in history.record.changes and (status in (200, 409) or (is_repeat and status in (400, 404))):
-            stored_title = history.record.changes[change]["title"]
-            expected_status = 200 if request["body"].get("title", stored_title) == stored_title else 409
-            yield Promise.IDEMPOTENT, status == expected_status, request
+            yield Promise.IDEMPOTENT, status in list_expected_statuses(history, request), request
 
 
 def check_batches(history: History) -> Cases:

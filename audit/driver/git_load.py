@@ -1,5 +1,6 @@
 """Submitters of branches. A file's suffix determines how build.sh and pre-receive.sh treat it."""
 
+import time
 from random import Random
 
 from audit.driver.common_load import cancel_change, choose_targets, create_id
@@ -17,7 +18,10 @@ class BranchSubmitter:
         name = create_id(self._random, "file")
         paths = [f"{target}/{name}.{suffix}" for target in choose_targets(self._random, TARGETS)]
         paths += [extra_path] if extra_path else []
+        start = time.time()
         commit = remote.create_commit(branch, parent or remote.read_tip(), {path: name + path for path in paths})
+        update = {"commit": commit, "start": start, "end": time.time()}
+        self._context.record.branch_updates.setdefault(branch, []).append(update)
         inherited_files = commits[parent]["files"] + commits[parent]["inherited_files"] if parent else []
         commits[commit] = {"files": paths, "inherited_files": inherited_files}
         return commit

@@ -9,6 +9,7 @@ from itertools import count
 from random import Random
 
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
+from audit.driver.collection import read_activity
 from audit.driver.context import Context
 from audit.driver.worker_faults import record_outage
 
@@ -42,6 +43,10 @@ def run_job(context: Context, name: str, ticket: str, delay_s: float, timeout_s:
     cluster.start_process(name, arguments, MERGEQ_TICKET=ticket)
     exit_status = cluster.wait_for_exit(name, timeout_s)
     context.record.jobs.append({**job, "exit_status": exit_status})
+    if job["is_interrupted"] and exit_status is None:
+        kill_time, lines = time.time(), read_activity(cluster.directory / name / "data")
+        for worker in {line["worker"] for line in lines if line["type"] == "worker_started"}:
+            context.record.worker_outages.append({"worker": worker, "start": kill_time, "end": kill_time})
 
 
 def run_ci_system(context: Context, random: Random) -> None:

@@ -103,6 +103,10 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.BUILD_STATE: [lambda record: record.changes["c"]["builds"][0].update(state="cancelling")],
     Promise.IDEMPOTENT: [
         edit_request("submit", body={"title": "other"}),
+        combine_mutations(
+            edit_request("submit", body={"ref": "a"}),
+            lambda record: record.branch_updates.update(a=[{"commit": "moved", "start": 0, "end": 0.5}]),
+        ),
         lambda record: record.requests.append(create_request(70, "submit", "a", 400)),
     ],
     Promise.BATCH: [
