@@ -239,3 +239,73 @@ A model that did not write them read the last four corrections. It narrowed the 
 | `1bb4e4f`, `QueueMonitorTest` | Stricter: a change lands before the monitor learns that the replay has ended |
 | `b93ab06`, the audit's `restore` driver | Stricter: it only adds a case. The author of the fix was its second reader |
 | `09cd97f`, `FaultScheduleIT`, which failed on 2 cores | As strict about the schedule: every suspicion that begins after its start counts. Earlier ones no longer fail the test, nor satisfy its requirement that some worker is suspected |
+
+## Fourth audit
+
+A fourth model that wrote none of mergeq derived the new promises of release 0.3 from the documents and the design rules. It read the
+API's types for field names. It added five scenarios and 22 properties, for 77 in all.
+
+### Design
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Moves and releases change the queue order | The checker replays the order at every cursor. Landings, lists, refutations and the content of builds are checked against it | Sorting by `sequence`, which gave 776 false alarms in one run. A fixed index for held changes, which no page promises |
+| No event marks rules version 2 | The old limits apply until the last old coordinator stops, and the new guarantees from the first event that needs them | Applying only the looser limits to a whole upgrade |
+| A pull request that is withdrawn just before its push may land by design | Its builds stall until Gitea has acknowledged the withdrawal, so it must never land | A time tolerance, which would hide a missing check |
+| A sandbox check can pass because it looks in the wrong directory | Every build tests the cluster's own files. Workers of release 0.2 are the control: all 1,475 of their builds in one upgrade reported access, and none of the 1,160 on upgraded workers did | |
+| CI systems repeat and drop jobs | A `command` launcher appends tickets to a file. The driver runs each zero, one or two times, and kills 15% of the runs | Buildbot, which does none of that on demand |
+
+### Findings of the fourth audit
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| A killed coordinator restarted on its own disk as a learner. One snapshot download failed with `Fail to find reader`, and the leader sent nothing more in the remaining 70 s. The load average was 400 on 32 cores | System | `cb84714` replaces a replicator whose peer answers but does not advance. The interleaving was not reproduced |
+| After a restore, `event_cursor` of `GET /v1/queue` lacked the epoch's offset. All 225 reads from it got `cursor_expired` | System | `98782e0` |
+| While a restore ended the old sessions, the state machine funded checks and confirmations on them. Six builds reused ids of the discarded period. None was dispatched | System | `f2042aa` opens the placeholder session first |
+| With the coordinators upgraded first, simulated workers of release 0.2 failed 253 of 605 checks of a healthy mainline. That caused 311 holds, 35 quarantines and 20 outages, but no wrong verdict | Document | The upgrade steps now start with the workers. In git mode the audit still runs old workers under the new rules |
+| Generated configuration files shared one empty list through a YAML alias, so that editing `writable_paths` also changed `variables` | System | `f1b1e46` |
+| Seven valid-looking simulated changes failed. Each conflicted with a later change that had passed it and landed | Checker | A declared conflict now counts in both directions, for landings too |
+| Concurrent checks of the mainline counted as duplicates of one path | Checker | They have their own limit, whose formula came from the implementers |
+| Lists and the stack order seemed wrong beside a held change, and the driver read no events after a restore | Checker; the second through the cursor fault above | A held change has no index. The driver reads each log until it gets an empty page |
+| Two restarts beside a dead coordinator took more than 15 s, at load averages of over 200 and of 150. The second served after 15.8 s, before the dead one returned | Environment, by inference | The limit is unchanged, and neither run was repeated on its commit |
+| Eight repeated ids were refused. Each branch had moved, for which the manual now promises a refusal | Checker | The driver records branch updates. The check requires that refusal, and success otherwise |
+| One slot returned 14.9 s after its build stopped. The driver had killed that CI job, whose last activity was that stop | Driver | A killed job counts as a worker outage, like a killed worker |
+
+Nobody but the auditor has read the corrections of the checker.
+
+### Runs
+
+All ran on one shared 32-core machine, two to seven at once, beside other work. S is simulated mode, G is git mode, and the digit is the seed.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| `e051df9` | `ci-jobs` S1, `pull-requests` G1, `upgrade` G1 | `urgency` S1 (stalled learner), `restore` G1 (cursor), `incidents` G1 (checker), `membership` S1 (checker, slow restart) |
+| `f1b1e46` | `urgency` G2, `incidents` G2, `ci-jobs` G2 | `incidents` S2 (checker) |
+| `ba0ae65` | `urgency` S2, `incidents` G3, `pull-requests` G2, `crashes` G1, `partitions` S1, `limits` S1 | `restore` S1 and G2 (cursor, reused ids) |
+| `c77093a` | `upgrade` S1, `membership` G2, `five-coordinators` S1 | `restore` S1 (reused ids, early funding) |
+| `2f3eb1d` | `restore` S1 and G2, `incidents` G4 and G5 | |
+| `defe93e`, the final code | `crashes` G1, `partitions` S1, `five-coordinators` G1, `membership` S1, `restore` S1 and G1, `upgrade` G1, `incidents` G1, `urgency` S1, `ci-jobs` S1, `pull-requests` G1, `limits` S1 | `five-coordinators` S1 (a restart took 15.8 s), `limits` G1 (checker), `ci-jobs` G1 (driver) |
+| `defe93e`, with the last two corrections | `limits` G1, `ci-jobs` G1 | |
+
+### Not exercised by the fourth audit
+
+- On the final code: a second seed; `crashes`, `upgrade` and `incidents` in simulated mode; `partitions`, `membership` and `urgency` in git mode.
+- The restart of a stalled replicator, which no later run triggered.
+- GitHub, required checks, squashed or signed pull requests, sign-in, `http` launchers and real CI systems.
+- The target command's sandbox, submodules, LFS, and a worker that can push.
+- Intermittent defects, the limit of two moves, and a recovery after the loss of a majority.
+- TLS, separate machines and power loss.
+
+### Review of changes to tests since `b2cd698`
+
+No limit, seed or workload of an existing fault test was loosened.
+
+| Change | Verdict |
+| --- | --- |
+| `DispatchInvariant`, `SlotCheck` and `WorkerStartCheck` exempt checks of the mainline from the rule against duplicates | Weaker: only the budget bounds their number there. The documents now state a limit, and the audit checks it |
+| Four hedges, probes of any subset, moves, and `passes_required` in the same checkers | As strict as the new rules. `FailureCheck` takes the required number of passes from the log |
+| `staleMajorityElectsNoLeaderAfterLearningTheBound` is replaced by two tests | As strict. A stale majority may now serve, but only with every committed value, and a node without a bound must refuse a vote |
+| `grantThatIsReadAfterAPauseDoesNotOutlastTheSlot` first pauses the coordinators for 300 ms | Stricter: it no longer depends on its seed for grants in flight |
+| The planted bug `lease-from-leader-settings` may be reported as P3 or P6 | As strict: the message must name a build without a slot |
+| `WatchdogTest` runs with and without a sandbox | The same assertions without one |
+| The models | Every earlier variant remains, with one more assertion and six more planted bugs |
