@@ -198,3 +198,48 @@ At a5fcc02, 1,000 sessions on one machine gave a p50 of 44.1 and a p99 of 55.0 m
   of 133. Both were discarded.
 - The first run with 1,000 sessions reported a violation at its first event. The checker's count of accepted changes was
   wrong, and had been fixed by the time the run ended. The published run has that fix.
+
+## Comparison with release 0.2
+`cluster-load --warmup 35 --duration 15`, seeds 201 to 203, ran alternately on 32 cores of a contended host. The latencies mostly
+follow the contention, and only the third pair's refund benchmark finished within its timeout (p50 54 against 59 ms, slowest 60 against 83).
+
+| | b2cd698 | e051df9 |
+| --- | --- | --- |
+| Wait of the virtual cores for their host (s) | 1,228, 1,098, 143 | 1,701, 823, 213 |
+| Acknowledgement p99 (ms) | 115, 167, 35 | 6,930, 92, 76 |
+| Result to landed p99 (ms) | 131, 155, 33 | 2,722, 81, 84 |
+| Failed requests, with the warm-up | 155, 0, 0 | 1,276, 135, 0 |
+| Leader's cores | 2.4, 2.5, 2.8 | 4.1, 3.7, 3.1 |
+
+The figures in `docs/performance.md` compare d69b694 with b2cd698 on 8-core machines instead. Those were nearly saturated, which
+probably magnifies any extra CPU time. The p99 from funding to start rose from 20, 20 and 23 ms to 74, 64 and 75. Saturation was not measured again.
+
+Flight recordings of all coordinators, from three pairs of runs at 100 submissions a second, have 24% more Java CPU samples at ba0ae65
+(6,632 against 5,358), for 5 to 13% more events. One pair shows 60% more allocation. Those pairs had an acknowledgement p99 of 82, 172 and
+41 ms against 55, 114 and 97, and a landing p99 of 115, 154 and 77 ms against 150, 127 and 29.
+
+| Samples | b2cd698 | ba0ae65 |
+| --- | --- | --- |
+| The readers' copy of the queue | 0 | 505 |
+| `applyCommand` on the planner's copy | 299 | 609 |
+| `applyCommand` on the state thread | 360 | 744 |
+| Of these, `fundBuild` | 170 | 317 |
+| Of these, `CheckScheduler.fundDueChecks` | 0 | 111 |
+| Of these, `applyReport`, which now attributes failures | 32 | 138 |
+| The reflective mapper on the state thread, which replaced the codecs | Not counted | 268 |
+
+A command costs twice as much and is applied three times instead of twice. `fundBuild` allocates ten times as much, mostly in
+`BuildPath.matchesBuild`, which rebuilds each running build's list of omitted dependencies, and in `OmissionIndex.addOmissions`. None of this is fixed,
+and no experiment has tied the latency to one of these causes.
+
+With `--one-target`, the first failure now refunds 120 slots instead of 154, and the slowest trial takes 1.5 times as long. That case was
+not profiled. `--mergeq` cannot measure release 0.2 from this checkout, because that release refuses the new simulation fields.
+
+## 1,000 workers with a loss of quorum
+`mergeq replay` retries through an outage, so its history has no request that starts and ends inside one, and P4's check of requests is
+empty. `fault-tests/run load --workload` adds one client per coordinator that does not retry.
+
+A rehearsal with 25 workers and one hour of the workload gave a p50 of 48.9 and a p99 of 61.0 minutes, and none of 988 requests succeeded
+without a quorum. The one large run, at d69b694, took 728 s and logged 389,410 events. It landed 33,841 changes, failed 2,108 and falsely
+rejected 3, the same counts as in the simulator. Acknowledgements took 15 ms at p50, 53 ms at p99 and 21.5 s across the partition, which
+lasted 6.7 minutes of workload time. The workers' activity logs were on a disk that kept unsynced writes, so the lost workers were checked too.
