@@ -1,10 +1,17 @@
 # Modules, packages and dispatch
 
 ## Packages of `core`
-The managers and the mutable state share package-private fields, which is what keeps the planner from mutating the queue. Moving
-them into `queue`, `ledger` and `mainline` would make every such field public, so that was not built. Those packages hold the
-immutable values, and the state machine stays in the root package, which still has about 60 files. A sealed interface also cannot
-have implementations in another package outside a named module, so the mainline's commands and events stay there too.
+The managers and the mutable state shared package-private fields, which kept the planner from mutating the queue, but left 81% of
+the module in one package. Options:
+
+- Keep one package. Release 0.3 did, and the layout showed nothing of the design.
+- Read-only interfaces in front of `PendingChange`, `Build` and `SlotLedger`. They double three types that the planner calls on its
+  hot path, and the managers would cast.
+- Packages by concern, with the shared members public and marked `@Internal`. An ArchUnit rule rejects their use from any other
+  module, so the compiler's guarantee becomes a test's. This was chosen. The root keeps the state machine, its state and its snapshot.
+
+A sealed interface cannot have implementations in another package outside a named module, so all commands are in `command` and all
+events in `event`.
 
 ## Unhandled commands and events
 Release 17 has no pattern switch. An enum of types needs a cast in each case, and an ArchUnit rule over `instanceof` keeps the chains.

@@ -1,5 +1,7 @@
 package io.mergeq.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.CanBeAnnotated.Predicates.annotatedWith;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -8,20 +10,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.properties.CanBeAnnotated;
+import com.tngtech.archunit.core.domain.properties.HasModifiers;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.Internal;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import java.util.Collections;
 import java.util.HashSet;
@@ -136,14 +141,18 @@ class ArchitectureTest {
     }
 
     @Test
-    void coreValueTypesDoNotDependOnTheStateMachine() {
+    void otherModulesUseNoInternalPartOfCore() {
         noClasses()
                 .that()
-                .resideInAnyPackage("io.mergeq.core.queue..", "io.mergeq.core.ledger..", "io.mergeq.core.mainline..")
+                .resideOutsideOfPackage(CORE)
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("io.mergeq.core")
-                .check(CLASSES);
+                .areAnnotatedWith(Internal.class)
+                .orShould()
+                .accessTargetWhere(target(annotatedWith(Internal.class)))
+                .check(new ClassFileImporter()
+                        .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                        .importPackages("io.mergeq"));
     }
 
     /** The release archive holds this module's runtime class path, which is a subset of this test's. */
@@ -154,18 +163,20 @@ class ArchitectureTest {
 
     /** Follows subtypes, and the types of public fields and method results. */
     private static void collectReachableTypes(JavaClass type, Set<Class<?>> reachableTypes) {
-        if (!CLASSES.contain(type.getName())
-                || !type.getModifiers().contains(JavaModifier.PUBLIC)
-                || !reachableTypes.add(type.reflect())) {
+        if (!CLASSES.contain(type.getName()) || !isApi(type) || !reachableTypes.add(type.reflect())) {
             return;
         }
         Set<JavaClass> successors = new HashSet<>(type.getAllSubclasses());
         type.getAllMethods().stream()
-                .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
+                .filter(ArchitectureTest::isApi)
                 .forEach(method -> successors.addAll(method.getReturnType().getAllInvolvedRawTypes()));
         type.getAllFields().stream()
-                .filter(field -> field.getModifiers().contains(JavaModifier.PUBLIC))
+                .filter(ArchitectureTest::isApi)
                 .forEach(field -> successors.addAll(field.getType().getAllInvolvedRawTypes()));
         successors.forEach(successor -> collectReachableTypes(successor, reachableTypes));
+    }
+
+    private static <T extends HasModifiers & CanBeAnnotated> boolean isApi(T element) {
+        return element.getModifiers().contains(JavaModifier.PUBLIC) && !element.isAnnotatedWith(Internal.class);
     }
 }

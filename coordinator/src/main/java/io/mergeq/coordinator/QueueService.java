@@ -2,10 +2,10 @@ package io.mergeq.coordinator;
 
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
-import io.mergeq.core.Command;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.Rejection;
-import io.mergeq.core.SubmissionView;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.planner.Planner;
 import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import java.io.IOException;
 

@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeList;

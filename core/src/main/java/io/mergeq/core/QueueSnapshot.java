@@ -8,6 +8,7 @@ import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.MainlineSnapshot;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Submission;
 import java.util.List;

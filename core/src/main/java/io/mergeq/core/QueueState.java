@@ -1,16 +1,28 @@
 package io.mergeq.core;
 
-import static io.mergeq.core.Rejection.Reason.CHANGE_FINAL;
-import static io.mergeq.core.Rejection.Reason.UNKNOWN_CHANGE;
+import static io.mergeq.core.command.Rejection.Reason.CHANGE_FINAL;
+import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_CHANGE;
 
+import io.mergeq.core.attribution.AttributionState;
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.mainline.MainlineState;
+import io.mergeq.core.mainline.MainlineView;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.ControlState;
+import io.mergeq.core.queue.DependencyGraph;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.core.queue.TargetQueue;
 import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,32 +39,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable replicated state, shared by the managers of one state machine. */
-final class QueueState implements QueueView {
-    final DependencyGraph graph = new DependencyGraph();
-    final SlotLedger ledger = new SlotLedger();
-    final SubmissionLog submissionLog = new SubmissionLog();
-    final AttributionState attribution = new AttributionState();
-    final MainlineState mainline = new MainlineState(attribution);
+@Internal
+public final class QueueState implements QueueView {
+    public final DependencyGraph graph = new DependencyGraph();
+    public final SlotLedger ledger = new SlotLedger();
+    public final SubmissionLog submissionLog = new SubmissionLog();
+    public final AttributionState attribution = new AttributionState();
+    public final MainlineState mainline = new MainlineState(attribution);
 
-    final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
-    final ChangeHistory history;
+    public final Map<FinalState, Long> finalCounts = new EnumMap<>(FinalState.class);
+    public final ChangeHistory history;
 
     /** The most recently closed sessions, oldest first. */
-    final Set<SessionId> closedSessions = new LinkedHashSet<>();
+    public final Set<SessionId> closedSessions = new LinkedHashSet<>();
 
     /** The events of the command being applied. */
-    final List<QueueEvent> events = new ArrayList<>();
+    public final List<QueueEvent> events = new ArrayList<>();
 
     private final Map<ChangeId, Submission> pendingSubmissions = new HashMap<>();
     private long pendingSubmissionBytes;
 
-    ControlState controls = ControlState.EMPTY;
-    boolean initialized;
-    int rulesVersion;
-    long timeMs;
-    long nextSequence;
-    long nextBuildId = 1;
-    long lastConclusiveResultAtMs;
+    public ControlState controls = ControlState.EMPTY;
+    public boolean initialized;
+    public int rulesVersion;
+    public long timeMs;
+    public long nextSequence;
+    public long nextBuildId = 1;
+    public long lastConclusiveResultAtMs;
 
     QueueState(ChangeHistory history, int rulesVersion) {
         this.history = history;
@@ -163,13 +176,13 @@ final class QueueState implements QueueView {
         return change != null ? change.getId() : history.getChangeId(sequence);
     }
 
-    void addToGraph(PendingChange change) {
+    public void addToGraph(PendingChange change) {
         graph.addChange(change);
         history.addSequence(change.getSequence(), change.getId());
     }
 
     /** Lets the builds of each undecided change that {@code landed} references see the payload of {@code landed}. */
-    void recordLandedReferrer(Submission landed) {
+    public void recordLandedReferrer(Submission landed) {
         for (ChangeId id : landed.payload().references()) {
             PendingChange change = findUndecidedChange(id);
             if (change != null && rulesVersion >= RulesVersion.V2) {
@@ -184,32 +197,32 @@ final class QueueState implements QueueView {
     }
 
     /** Returns whether {@code dueAtMs} has been reached, and otherwise sets a timer for it. */
-    boolean isTimerDue(long dueAtMs) {
+    public boolean isTimerDue(long dueAtMs) {
         if (dueAtMs > timeMs) {
             attribution.setTimer(dueAtMs);
         }
         return dueAtMs <= timeMs;
     }
 
-    void addPendingSubmission(Submission submission) {
+    public void addPendingSubmission(Submission submission) {
         pendingSubmissions.put(submission.spec().id(), submission);
         submissionLog.appendEdit(submission.spec().id(), submission);
         pendingSubmissionBytes += HeapSizes.estimateBytes(submission);
     }
 
-    Submission removePendingSubmission(ChangeId id) {
+    public Submission removePendingSubmission(ChangeId id) {
         Submission submission = Objects.requireNonNull(pendingSubmissions.remove(id));
         submissionLog.appendEdit(id, null);
         pendingSubmissionBytes -= HeapSizes.estimateBytes(submission);
         return submission;
     }
 
-    Map<ChangeId, Submission> getPendingSubmissions() {
+    public Map<ChangeId, Submission> getPendingSubmissions() {
         return Collections.unmodifiableMap(pendingSubmissions);
     }
 
     @Nullable
-    Submission findSubmission(ChangeId id) {
+    public Submission findSubmission(ChangeId id) {
         Submission submission = pendingSubmissions.get(id);
         if (submission != null) {
             return submission;
@@ -220,13 +233,13 @@ final class QueueState implements QueueView {
 
     /** Returns the verdict of change {@code id}, or null if the change is pending or unknown. */
     @Nullable
-    Verdict findVerdict(ChangeId id) {
+    public Verdict findVerdict(ChangeId id) {
         FinalChange change = pendingSubmissions.containsKey(id) ? null : history.findChange(id);
         return change == null ? null : change.outcome().verdict();
     }
 
     /** Returns a change that is in the graph. */
-    PendingChange requirePendingChange(ChangeId id) throws CommandRejectedException {
+    public PendingChange requirePendingChange(ChangeId id) throws CommandRejectedException {
         PendingChange change = requirePendingOrHeldChange(id);
         if (change.holdReason != null) {
             throw new CommandRejectedException(Rejection.Reason.INVALID_ARGUMENT, "change " + id + " is held");
@@ -235,7 +248,7 @@ final class QueueState implements QueueView {
     }
 
     /** Returns a pending or held change that may still receive any verdict. */
-    PendingChange requireUndecidedChange(ChangeId id) throws CommandRejectedException {
+    public PendingChange requireUndecidedChange(ChangeId id) throws CommandRejectedException {
         if (mainline.isLanding(id)) {
             throw new CommandRejectedException(
                     Rejection.Reason.CHANGE_LANDING, "change " + id + " is being pushed to the mainline");
@@ -243,7 +256,7 @@ final class QueueState implements QueueView {
         return requirePendingOrHeldChange(id);
     }
 
-    PendingChange requirePendingOrHeldChange(ChangeId id) throws CommandRejectedException {
+    public PendingChange requirePendingOrHeldChange(ChangeId id) throws CommandRejectedException {
         PendingChange change = findUndecidedChange(id);
         if (change != null) {
             return change;

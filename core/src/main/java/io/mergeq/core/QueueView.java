@@ -1,11 +1,18 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.mainline.MainlineView;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.LandingPause;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.SequenceIndex;
+import io.mergeq.core.queue.TargetQueue;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,10 @@ public final class RulesVersion {
     /** The rules of release 0.3. */
     public static final int V2 = 2;
 
-    public static final int LATEST = V2;
+    /** The rules of release 0.4. */
+    public static final int V3 = 3;
+
+    public static final int LATEST = V3;
 
     private RulesVersion() {}
 

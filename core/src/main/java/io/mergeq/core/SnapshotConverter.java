@@ -1,11 +1,14 @@
 package io.mergeq.core;
 
 import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.DependencyAccumulator;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.SequenceSet;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,8 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;

@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import org.junit.jupiter.api.Test;
 

@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.VerdictRules;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

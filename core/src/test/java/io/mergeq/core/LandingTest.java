@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;

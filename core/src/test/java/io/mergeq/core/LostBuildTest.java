@@ -2,9 +2,11 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.VerdictRules;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
@@ -9,6 +12,7 @@ import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.MoveLimit;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;
 import java.util.stream.Stream;

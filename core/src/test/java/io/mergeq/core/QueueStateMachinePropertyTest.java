@@ -2,6 +2,8 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -9,6 +11,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import java.util.HashMap;
 import java.util.List;

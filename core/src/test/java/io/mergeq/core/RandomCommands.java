@@ -1,5 +1,7 @@
 package io.mergeq.core;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -1,5 +1,8 @@
 package io.mergeq.core;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -10,6 +13,8 @@ import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

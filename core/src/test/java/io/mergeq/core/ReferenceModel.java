@@ -2,17 +2,24 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildSpec;

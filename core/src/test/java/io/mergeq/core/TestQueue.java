@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
@@ -9,12 +12,14 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package io.mergeq.planner;
 
-import io.mergeq.core.AttributionEvent;
-import io.mergeq.core.AttributionEventVisitor;
-import io.mergeq.core.Command;
-import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.MainlineEventVisitor;
-import io.mergeq.core.QueueEvent;
-import io.mergeq.core.QueueEventVisitor;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.AttributionEventVisitor;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.MainlineEventVisitor;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.event.QueueEventVisitor;
 
 /** Translates every type of event into calls of a {@link QueueObserver}. */
 public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor, AttributionEventVisitor {

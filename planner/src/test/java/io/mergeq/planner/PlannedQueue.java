@@ -2,13 +2,12 @@ package io.mergeq.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -20,6 +19,7 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;

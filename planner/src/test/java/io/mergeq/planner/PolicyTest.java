@@ -2,10 +2,10 @@ package io.mergeq.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;

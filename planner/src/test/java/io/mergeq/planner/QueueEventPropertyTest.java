@@ -2,15 +2,15 @@ package io.mergeq.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;

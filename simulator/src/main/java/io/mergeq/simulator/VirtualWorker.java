@@ -1,6 +1,6 @@
 package io.mergeq.simulator;
 
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;

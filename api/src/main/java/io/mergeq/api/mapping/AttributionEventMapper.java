@@ -1,8 +1,8 @@
 package io.mergeq.api.mapping;
 
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.AttributionEvent;
-import io.mergeq.core.AttributionEventVisitor;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.AttributionEventVisitor;
 import io.mergeq.core.ledger.BuildId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.mergeq.api.mapping;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.MainlineEventVisitor;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.MainlineEventVisitor;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.mainline.MainlineUpdate;

@@ -1,9 +1,9 @@
 package io.mergeq.api.mapping;
 
 import io.mergeq.api.events.LogEntry;
-import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.SequenceIndex;
 import java.util.ArrayList;

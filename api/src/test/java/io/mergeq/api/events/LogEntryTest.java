@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergeq.api.mapping.LogEventMapper;
-import io.mergeq.core.Command;
-import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -2,7 +2,7 @@ package io.mergeq.benchmarks.cluster;
 
 import com.google.common.base.Verify;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -1,7 +1,7 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;

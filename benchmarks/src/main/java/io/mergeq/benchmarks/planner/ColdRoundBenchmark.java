@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import java.util.List;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Level;

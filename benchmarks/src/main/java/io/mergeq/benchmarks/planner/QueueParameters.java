@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.State;

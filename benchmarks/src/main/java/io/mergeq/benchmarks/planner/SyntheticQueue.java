@@ -1,10 +1,10 @@
 package io.mergeq.benchmarks.planner;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;

@@ -1,6 +1,6 @@
 package io.mergeq.benchmarks.tuning;
 
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.adaptive.AdaptivePlanner;
 import io.mergeq.simulator.Simulator;

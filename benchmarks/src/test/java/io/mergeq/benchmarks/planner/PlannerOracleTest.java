@@ -3,8 +3,8 @@ package io.mergeq.benchmarks.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.mergeq.coordinator.backup;
 
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.SlotLedger;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.io.Closeable;

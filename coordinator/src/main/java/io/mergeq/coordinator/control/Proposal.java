@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.control;
 
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Rejection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.routing.CommandExecutor;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
 
 /** On the leader, wakes the state machine when one of its timers is due and no other command has come. */

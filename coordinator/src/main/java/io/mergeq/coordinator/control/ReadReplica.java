@@ -4,7 +4,7 @@ import io.mergeq.coordinator.storage.QueueCopy;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.SubmissionView;
+import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.loop.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

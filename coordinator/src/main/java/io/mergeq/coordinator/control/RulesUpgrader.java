@@ -2,8 +2,8 @@ package io.mergeq.coordinator.control;
 
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.Command;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import io.mergeq.api.SubmitResponse;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.submission.BranchRequest;
 import io.mergeq.git.submission.InvalidBranchException;

@@ -5,7 +5,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.ChangeMapper;
 import io.mergeq.coordinator.reporting.ChangeReader;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -4,8 +4,8 @@ import io.mergeq.api.ApiError;
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 
 /** Executes commands on behalf of requests. */
 final class Commands {

@@ -13,7 +13,7 @@ import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

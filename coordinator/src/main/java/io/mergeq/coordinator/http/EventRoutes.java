@@ -11,7 +11,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.List;

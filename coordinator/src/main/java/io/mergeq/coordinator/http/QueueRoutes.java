@@ -6,7 +6,7 @@ import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.SlotLedger;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
 import java.util.List;

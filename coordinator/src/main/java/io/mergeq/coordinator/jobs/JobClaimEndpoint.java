@@ -8,7 +8,7 @@ import io.mergeq.config.Credentials;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.session.JobClaimProto;

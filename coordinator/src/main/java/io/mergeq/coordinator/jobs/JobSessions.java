@@ -1,12 +1,12 @@
 package io.mergeq.coordinator.jobs;
 
-import io.mergeq.core.Build;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.SlotLedger;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.jobs;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.Values;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Range;
-import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.landing;
 
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.MainlineCommand;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import java.util.Objects;

@@ -1,14 +1,14 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.MainlineView;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.VerdictRules;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineView;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

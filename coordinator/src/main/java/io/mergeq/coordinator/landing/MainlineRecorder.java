@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
 import java.util.List;

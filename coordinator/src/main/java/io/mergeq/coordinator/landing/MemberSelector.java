@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.landing;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.MainlineCommand;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;

@@ -1,10 +1,10 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Sets;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.submission.AcceptedBranch;
 import java.util.HashSet;

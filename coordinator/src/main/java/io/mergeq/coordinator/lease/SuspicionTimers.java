@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.lease;
 
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.loop.EventLoop;

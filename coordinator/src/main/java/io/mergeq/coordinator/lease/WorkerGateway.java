@@ -3,7 +3,7 @@ package io.mergeq.coordinator.lease;
 import io.mergeq.coordinator.routing.Batcher;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.LeaderService;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;

@@ -4,7 +4,7 @@ import io.grpc.Status;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
-import io.mergeq.core.Build;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import java.util.concurrent.CompletionException;
 

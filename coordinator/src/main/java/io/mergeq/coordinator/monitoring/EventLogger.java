@@ -3,7 +3,7 @@ package io.mergeq.coordinator.monitoring;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.SequenceIndex;
 import org.slf4j.Logger;

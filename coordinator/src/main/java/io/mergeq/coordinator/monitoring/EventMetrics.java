@@ -2,7 +2,7 @@ package io.mergeq.coordinator.monitoring;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.FinalState;

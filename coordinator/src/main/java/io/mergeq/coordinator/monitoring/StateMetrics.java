@@ -2,12 +2,12 @@ package io.mergeq.coordinator.monitoring;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.QueueService;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;

@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.planning;
 
 import io.mergeq.coordinator.clock.QueueClock;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.planning;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.function.Supplier;

@@ -10,7 +10,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;

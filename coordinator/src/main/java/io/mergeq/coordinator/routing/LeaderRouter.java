@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.routing;
 
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;

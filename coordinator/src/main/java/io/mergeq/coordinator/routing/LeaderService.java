@@ -1,7 +1,7 @@
 package io.mergeq.coordinator.routing;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.peer.RenewalResult;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.mergeq.coordinator.storage;
 
 import io.mergeq.core.HeapSizes;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalChange;

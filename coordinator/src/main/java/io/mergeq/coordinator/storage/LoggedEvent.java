@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.storage;
 
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 
 /**
  * One row of the event log.

@@ -1,17 +1,17 @@
 package io.mergeq.coordinator.storage;
 
 import com.google.common.io.MoreFiles;
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.SubmissionView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import io.mergeq.protocol.storage.StoredFormatException;

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
-import io.mergeq.core.MainlineEvent;
+import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.mainline.LandingIntent;
 import java.util.ArrayList;
 import java.util.List;

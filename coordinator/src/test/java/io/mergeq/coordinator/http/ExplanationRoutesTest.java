@@ -8,7 +8,7 @@ import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.BuildRequestLimit;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -15,7 +15,7 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.EventPage;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

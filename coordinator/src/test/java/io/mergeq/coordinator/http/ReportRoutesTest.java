@@ -10,7 +10,7 @@ import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.ContendedTarget;
 import io.mergeq.api.QueueStatistics.FlakyTarget;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -19,7 +19,7 @@ import io.mergeq.config.Limits;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

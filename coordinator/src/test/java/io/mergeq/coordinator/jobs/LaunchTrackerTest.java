@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.Command;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;

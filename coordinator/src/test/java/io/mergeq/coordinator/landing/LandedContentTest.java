@@ -2,7 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;

@@ -2,11 +2,11 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.VerdictRules;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.git.Git;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.mergeq.coordinator.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.loop.VirtualEventLoop;

@@ -3,7 +3,7 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.mergeq.coordinator.simulation;
 
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.Command;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import java.util.List;

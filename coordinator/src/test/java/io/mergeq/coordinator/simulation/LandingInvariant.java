@@ -2,8 +2,8 @@ package io.mergeq.coordinator.simulation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.mergeq.core.MainlineEvent;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;

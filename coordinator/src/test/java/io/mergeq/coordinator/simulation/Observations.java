@@ -1,6 +1,6 @@
 package io.mergeq.coordinator.simulation;
 
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;

@@ -3,8 +3,8 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.api.mapping.TransitionConverter;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;

@@ -5,7 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;

@@ -4,7 +4,7 @@ import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;

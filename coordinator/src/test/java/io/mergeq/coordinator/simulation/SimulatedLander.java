@@ -5,7 +5,7 @@ import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingQueue;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.MainlineCommand;
+import io.mergeq.core.command.MainlineCommand;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletionException;

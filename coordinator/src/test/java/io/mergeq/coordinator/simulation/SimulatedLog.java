@@ -3,7 +3,7 @@ package io.mergeq.coordinator.simulation;
 import com.google.protobuf.ByteString;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.Membership;

@@ -2,8 +2,8 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;

@@ -3,9 +3,9 @@ package io.mergeq.coordinator.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.Verdict;

@@ -2,8 +2,8 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Command;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

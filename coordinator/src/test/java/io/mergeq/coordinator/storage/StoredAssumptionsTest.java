@@ -2,9 +2,9 @@ package io.mergeq.coordinator.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.QueueEvent;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;

@@ -1,4 +1,4 @@
-/** The values with which the queue tells a defective change from a failing worker, an outage or a broken mainline. */
+/** How the queue tells a defective change from a failing worker, an outage or a broken mainline. */
 @NullMarked
 package io.mergeq.core.attribution;
 

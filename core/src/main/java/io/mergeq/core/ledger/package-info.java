@@ -1,4 +1,4 @@
-/** Immutable values that describe builds and the worker sessions that run them. */
+/** Builds, the worker sessions that run them, and the slots that they hold. */
 @NullMarked
 package io.mergeq.core.ledger;
 

@@ -1,4 +1,4 @@
-/** Immutable values that describe the mainline: its updates, its health and landings on it. */
+/** The mainline: its updates, its health and landings on it. */
 @NullMarked
 package io.mergeq.core.mainline;
 

@@ -1,4 +1,4 @@
-/** Immutable values that describe changes, from submission to verdict. */
+/** Changes from submission to verdict, their order and their dependencies. */
 @NullMarked
 package io.mergeq.core.queue;
 

@@ -1,9 +1,9 @@
 package io.mergeq.git.submission;
 
 import com.google.common.collect.Iterables;
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;

@@ -1,8 +1,8 @@
 package io.mergeq.git.submission;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.mergeq.core.Rejection;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;
 import io.mergeq.core.queue.Submission;

@@ -1,7 +1,7 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FinalChange;

@@ -1,6 +1,6 @@
 package io.mergeq.git.submission;
 
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 
 /** The answer to a {@link BranchRequest}. */

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;

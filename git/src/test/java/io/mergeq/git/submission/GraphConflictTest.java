@@ -3,7 +3,7 @@ package io.mergeq.git.submission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.config.RepositoryConfig;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.targets.TargetImpact;

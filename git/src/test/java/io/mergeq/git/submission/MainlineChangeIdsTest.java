@@ -2,7 +2,7 @@ package io.mergeq.git.submission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;

@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;

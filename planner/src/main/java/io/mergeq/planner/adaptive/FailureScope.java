@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.VerdictRules;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.enumeration.DependencyOutcomes;
 import io.mergeq.planner.inference.ChangeBelief;

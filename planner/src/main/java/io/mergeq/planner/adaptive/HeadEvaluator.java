@@ -1,7 +1,7 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.SlotLedger;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.inference.OutcomeModel;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collections;

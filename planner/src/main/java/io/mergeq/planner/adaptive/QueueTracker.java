@@ -1,8 +1,7 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
@@ -14,6 +13,7 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.QueueObserver;

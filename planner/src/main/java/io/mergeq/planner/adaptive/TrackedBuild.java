@@ -1,11 +1,11 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.PendingChange;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.inference.BuildTree;
 import io.mergeq.planner.inference.ChangeBelief;
 import java.util.ArrayList;

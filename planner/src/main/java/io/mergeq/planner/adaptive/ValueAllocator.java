@@ -1,8 +1,8 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.SlotLedger;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.Command;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ConflictEstimate;
 import java.util.ArrayList;

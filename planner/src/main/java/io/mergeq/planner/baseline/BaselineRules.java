@@ -1,7 +1,7 @@
 package io.mergeq.planner.baseline;
 
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 
 /** The assumptions that the baseline policies share. */
 final class BaselineRules {

@@ -1,12 +1,12 @@
 package io.mergeq.planner.baseline;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.MatchingFailure;
-import io.mergeq.core.PendingChange;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.MatchingFailure;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import io.mergeq.planner.enumeration.PathStream;
 import java.util.ArrayList;

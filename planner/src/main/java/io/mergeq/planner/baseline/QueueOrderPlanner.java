@@ -1,14 +1,14 @@
 package io.mergeq.planner.baseline;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.QueueEventDispatcher;
 import io.mergeq.planner.QueueObserver;

@@ -1,12 +1,12 @@
 package io.mergeq.planner.estimate;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.SlotLedger;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.estimate.DependencySnapshot.Node;
 import io.mergeq.planner.estimate.DependencySnapshot.PathBuild;
 import java.util.ArrayDeque;

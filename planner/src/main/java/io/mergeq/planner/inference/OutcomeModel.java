@@ -1,9 +1,9 @@
 package io.mergeq.planner.inference;
 
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package io.mergeq.planner.prior;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.PendingChange;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.PendingChange;
 import java.util.HashMap;
 import java.util.Map;
 

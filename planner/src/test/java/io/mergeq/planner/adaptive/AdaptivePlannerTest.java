@@ -6,8 +6,8 @@ import static io.mergeq.core.ledger.BuildResult.FAILED;
 import static io.mergeq.core.ledger.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.PlannedQueue;

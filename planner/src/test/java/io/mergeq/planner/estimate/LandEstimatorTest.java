@@ -2,9 +2,9 @@ package io.mergeq.planner.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.Command;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.InMemoryChangeHistory;

@@ -1,6 +1,6 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import java.util.List;
 
 /**

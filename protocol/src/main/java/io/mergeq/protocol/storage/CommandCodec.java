@@ -1,7 +1,7 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.Rejection;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 
 /** Converts commands and their rejections to and from Protobuf messages. */
 public final class CommandCodec {

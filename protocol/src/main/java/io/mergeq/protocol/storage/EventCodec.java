@@ -1,7 +1,7 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.QueueEvent;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;

@@ -1,7 +1,7 @@
 package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.FieldChecks;
-import io.mergeq.core.Command;
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import org.jspecify.annotations.Nullable;
 

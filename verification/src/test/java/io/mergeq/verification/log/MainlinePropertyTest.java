@@ -3,11 +3,11 @@ package io.mergeq.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.mapping.TransitionConverter;
-import io.mergeq.core.Build;
-import io.mergeq.core.Command;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;

@@ -1,10 +1,8 @@
 package io.mergeq.verification.log;
 
-import io.mergeq.core.Command;
-import io.mergeq.core.MainlineCommand;
-import io.mergeq.core.PendingChange;
 import io.mergeq.core.QueueView;
-import io.mergeq.core.VerdictRules;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
@@ -17,7 +15,9 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,0 +1,195 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.TargetSet;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated knowledge of why builds fail. It stays empty under {@link RulesVersion#V1}. */
+@Internal
+public final class AttributionState implements AttributionView {
+    private static final int DURATION_WINDOW_BUILDS = 16;
+    private static final int SHORT_INTERVALS_PER_BUILD = 12;
+    private static final int SAMPLES_PER_SHORT_INTERVAL = 4;
+    private static final int MAX_PASS_SAMPLES = 512;
+
+    /** The changes that may have a failure which no check covers. */
+    public final Set<ChangeId> uncheckedChanges = new LinkedHashSet<>();
+
+    /** The changes with a deferred failure that may need a confirming build. */
+    public final Set<ChangeId> unconfirmedChanges = new LinkedHashSet<>();
+
+    public final Map<BuildId, AttributionCheck> runningChecks = new LinkedHashMap<>();
+
+    /** The latest passed checks, oldest first. */
+    final Deque<AttributionCheck> passedChecks = new ArrayDeque<>();
+
+    /** A sample of the times at which recently passed builds were funded. */
+    final NavigableSet<Long> passFundingTimesMs = new TreeSet<>();
+
+    final Map<String, WorkerHealth> workers = new HashMap<>();
+    public final Map<String, Fault> quarantines = new TreeMap<>();
+
+    /** The targets on which checks have failed. One failed check may be a flake. */
+    @Nullable
+    Fault mainlineFault;
+
+    /** Present once further failures have confirmed {@link #mainlineFault}. */
+    @Nullable
+    public MainlineBreakage breakage;
+
+    @Nullable
+    Outage outage;
+
+    /** The failures on all workers since the latest pass. */
+    FailureStreak farmStreak = FailureStreak.EMPTY;
+
+    /** How long the latest failed check ran. */
+    long failedCheckDurationMs;
+
+    /** The moving average of the durations of passed builds, or 0 before the first. Most intervals scale with it. */
+    long meanPassDurationMs;
+
+    /** Until this time, a busy queue collects failures for one check of all their targets. */
+    long nextBaselineAtMs;
+
+    /** Derived after each command, and read only by the leader. A restored queue starts with a timer that is due. */
+    long nextTimerAtMs = Long.MAX_VALUE;
+
+    @Override
+    public Map<String, Fault> getQuarantines() {
+        return Collections.unmodifiableMap(quarantines);
+    }
+
+    @Override
+    public @Nullable Outage getOutage() {
+        return outage;
+    }
+
+    @Override
+    public long getNextTimerAtMs() {
+        return nextTimerAtMs;
+    }
+
+    public void setTimer(long dueAtMs) {
+        nextTimerAtMs = Math.min(nextTimerAtMs, dueAtMs);
+    }
+
+    WorkerHealth getHealth(String workerName) {
+        return workers.getOrDefault(workerName, WorkerHealth.UNKNOWN);
+    }
+
+    void recordPassTiming(BuildRecord pass) {
+        meanPassDurationMs +=
+                (pass.getDurationMs() - meanPassDurationMs) / (meanPassDurationMs == 0 ? 1 : DURATION_WINDOW_BUILDS);
+        long timeMs = pass.spec().fundedAtMs();
+        long spacingMs = getShortIntervalMs() / SAMPLES_PER_SHORT_INTERVAL;
+        if (!hasPassFundedBetween(timeMs - spacingMs, timeMs + spacingMs)) {
+            passFundingTimesMs.add(timeMs);
+        }
+        if (passFundingTimesMs.size() > MAX_PASS_SAMPLES) {
+            passFundingTimesMs.pollFirst();
+        }
+    }
+
+    /** Returns a time that is short compared with a build. */
+    long getShortIntervalMs() {
+        return meanPassDurationMs / SHORT_INTERVALS_PER_BUILD;
+    }
+
+    /** Returns whether builds have passed that were funded shortly before and shortly after {@code timeMs}. */
+    boolean wasFarmWorkingAt(long timeMs) {
+        return hasPassFundedBetween(timeMs - getShortIntervalMs(), timeMs)
+                && hasPassFundedBetween(timeMs, timeMs + getShortIntervalMs());
+    }
+
+    private boolean hasPassFundedBetween(long firstMs, long lastMs) {
+        return !passFundingTimesMs.subSet(firstMs, true, lastMs, true).isEmpty();
+    }
+
+    public boolean isFundingPaused() {
+        return outage != null && outage.pausesFunding();
+    }
+
+    boolean hasMainlineFaultOn(List<String> targets) {
+        return mainlineFault != null && TargetSet.intersectsSorted(mainlineFault.targets(), targets);
+    }
+
+    public boolean hasBreakageOn(List<String> targets) {
+        return breakage != null && hasMainlineFaultOn(targets);
+    }
+
+    /** Returns the checks that have passed or may still pass. */
+    List<AttributionCheck> listUsableChecks() {
+        return Stream.concat(runningChecks.values().stream(), passedChecks.stream())
+                .toList();
+    }
+
+    public AttributionSnapshot createSnapshot(Collection<PendingChange> undecidedChanges) {
+        return new AttributionSnapshot(
+                undecidedChanges.stream()
+                        .filter(change -> change.requiredPassCount > 1 || change.isFailureDeferred())
+                        .map(change -> new AttributionSnapshot.Change(
+                                change.getId(), change.requiredPassCount, change.deferredFailure))
+                        .toList(),
+                List.copyOf(uncheckedChanges),
+                List.copyOf(unconfirmedChanges),
+                List.copyOf(runningChecks.values()),
+                List.copyOf(passedChecks),
+                List.copyOf(passFundingTimesMs),
+                Map.copyOf(workers),
+                List.copyOf(quarantines.values()),
+                mainlineFault,
+                breakage,
+                outage,
+                farmStreak,
+                failedCheckDurationMs,
+                meanPassDurationMs,
+                nextBaselineAtMs);
+    }
+
+    /** Restores {@code snapshot} into a {@code queue} that has its changes already. */
+    public void restoreSnapshot(AttributionSnapshot snapshot, QueueView queue) {
+        for (AttributionSnapshot.Change stored : snapshot.changes()) {
+            PendingChange change = Objects.requireNonNull(queue.findUndecidedChange(stored.id()));
+            change.requiredPassCount = stored.requiredPassCount();
+            change.deferredFailure = stored.deferredFailure();
+        }
+        uncheckedChanges.addAll(snapshot.uncheckedChanges());
+        unconfirmedChanges.addAll(snapshot.unconfirmedChanges());
+        snapshot.runningChecks().forEach(check -> runningChecks.put(check.build(), check));
+        passedChecks.addAll(snapshot.passedChecks());
+        passFundingTimesMs.addAll(snapshot.passFundingTimesMs());
+        workers.putAll(snapshot.workers());
+        snapshot.quarantines().forEach(fault -> quarantines.put(fault.workerName(), fault));
+        mainlineFault = snapshot.mainlineFault();
+        breakage = snapshot.breakage();
+        outage = snapshot.outage();
+        farmStreak = snapshot.farmStreak();
+        failedCheckDurationMs = snapshot.failedCheckDurationMs();
+        meanPassDurationMs = snapshot.meanPassDurationMs();
+        nextBaselineAtMs = snapshot.nextBaselineAtMs();
+        nextTimerAtMs = snapshot.equals(AttributionSnapshot.EMPTY) ? Long.MAX_VALUE : 0;
+    }
+}

@@ -1,0 +1,81 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.TargetSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A build whose command failed or did not complete. Its change, its worker, the farm or the mainline may be the cause.
+ *
+ * @param namedTargets the head's targets that the build names as failed, sorted and distinct
+ */
+@Internal
+public record BuildFailure(Build build, List<String> namedTargets) {
+    /** The durations of failures with the same cause differ by at most about this factor. */
+    static final int MAX_DURATION_RATIO = 2;
+
+    /** Fewer lost builds are usual when workers restart. */
+    private static final int MIN_LOST_BUILDS = 3;
+
+    static BuildFailure of(Build build) {
+        return new BuildFailure(
+                build,
+                build.getRecord().failedTargets().stream()
+                        .filter(build.getHead().getSpec()::listsTarget)
+                        .distinct()
+                        .sorted()
+                        .toList());
+    }
+
+    public static boolean hasFailedCommand(Build build) {
+        return build.getRecord().result() == BuildResult.FAILED
+                && !build.getRecord().isMergeFailure();
+    }
+
+    /** Returns the failed builds of {@code change} that still count, and its lost builds if there are several. */
+    public static List<BuildFailure> listFailures(PendingChange change) {
+        // A snapshot does not hold the builds of a final change.
+        if (change.resolved) {
+            return List.of();
+        }
+        List<Build> lostBuilds = change.inconclusiveBuilds.stream()
+                .filter(build -> build.getRecord().result() == BuildResult.LOST
+                        && build.getRecord().cancelReason() != CancelReason.INVALIDATED)
+                .toList();
+        return Stream.concat(
+                        change.conclusiveBuilds.stream().filter(BuildFailure::hasFailedCommand),
+                        lostBuilds.size() < MIN_LOST_BUILDS ? Stream.empty() : lostBuilds.stream())
+                .map(BuildFailure::of)
+                .toList();
+    }
+
+    BuildId getId() {
+        return build.getId();
+    }
+
+    String getWorkerName() {
+        return build.getSpec().workerName();
+    }
+
+    /** Returns the targets among which the cause lies. */
+    List<String> getTargets() {
+        return namedTargets.isEmpty() ? build.getHead().getSpec().targets() : namedTargets;
+    }
+
+    boolean isCoveredBy(AttributionCheck check) {
+        return check.build().isAfter(getId()) && getTargets().stream().allMatch(check::coversTarget);
+    }
+
+    /** Returns whether both failures name a common target, or neither names any. */
+    boolean hasSameSymptom(BuildFailure other) {
+        return namedTargets.isEmpty()
+                ? other.namedTargets.isEmpty()
+                : TargetSet.intersectsSorted(namedTargets, other.namedTargets);
+    }
+}

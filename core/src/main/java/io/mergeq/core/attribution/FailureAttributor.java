@@ -1,0 +1,124 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildManager;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictManager;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a defective change from a failing worker, an outage and a broken mainline. It passes each result to
+ * {@link WorkerQuarantine} and {@link MainlineFaultTracker}, and has {@link CheckScheduler} fund the builds that
+ * {@link FailureConfirmation} requires. Only the latter decides verdicts; the others save time and slots. Nothing here acts
+ * under {@link RulesVersion#V1}.
+ */
+@Internal
+public final class FailureAttributor {
+    /** A failure whose check has been dropped gets another. */
+    private static final int MAX_PASSED_CHECKS = 64;
+
+    private final QueueState state;
+    private final AttributionState attribution;
+    private final VerdictManager verdicts;
+    private final CheckScheduler scheduler;
+    private final WorkerQuarantine quarantine;
+    private final MainlineFaultTracker faults;
+
+    public FailureAttributor(QueueState state, BuildManager builds, VerdictManager verdicts) {
+        this.state = state;
+        this.attribution = state.attribution;
+        this.verdicts = verdicts;
+        this.scheduler = new CheckScheduler(state, builds);
+        this.quarantine = new WorkerQuarantine(state, builds);
+        this.faults = new MainlineFaultTracker(state, builds, verdicts.getHolds());
+    }
+
+    /** Learns from the finished {@code build}. {@code isWorkerError} says whether its worker reported it as lost. */
+    public void recordResult(Build build, boolean isWorkerError) {
+        if (state.rulesVersion < RulesVersion.V2) {
+            return;
+        }
+        AttributionCheck check = attribution.runningChecks.remove(build.getId());
+        if (build.getRecord().result() == BuildResult.PASSED) {
+            recordPass(build, check);
+        } else if (check != null && check.purpose() == AttributionCheck.Purpose.WORKER_TEST) {
+            quarantine.scheduleTest(build);
+        } else if (isWorkerError || BuildFailure.hasFailedCommand(build)) {
+            recordFailure(BuildFailure.of(build), check);
+        }
+        if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+            state.getPendingChanges().forEach(this::scheduleReview);
+        } else {
+            scheduleReview(build.getHead());
+        }
+    }
+
+    public void recordSessionClosed(String workerName) {
+        if (state.ledger.getSessions().stream()
+                .noneMatch(session -> session.workerName().equals(workerName))) {
+            quarantine.removeWorker(workerName);
+        }
+    }
+
+    /** Funds the checks and confirming builds that are due, and sets the next timer. It ends every transition. */
+    public void fundDueBuilds() {
+        attribution.nextTimerAtMs = Long.MAX_VALUE;
+        scheduler.fundDueChecks();
+        faults.updateFundingPause();
+        Iterator<ChangeId> ids = attribution.unconfirmedChanges.iterator();
+        while (ids.hasNext() && state.ledger.getFreeSlotCount() > 0) {
+            PendingChange change = state.findPendingChange(ids.next());
+            if (change == null || !change.isFailureDeferred()) {
+                ids.remove();
+            } else if (scheduler.fundConfirmation(change)) {
+                ids.remove();
+                // The worker of an earlier failure may have become trusted while the change waited.
+                verdicts.scheduleEvaluation(change);
+            }
+        }
+        verdicts.evaluateScheduledChanges();
+    }
+
+    private void recordPass(Build pass, @Nullable AttributionCheck check) {
+        attribution.recordPassTiming(pass.getRecord());
+        pass.getHead().deferredFailure = null;
+        quarantine.recordPass(pass);
+        faults.recordPass(pass);
+        if (check != null) {
+            attribution.passedChecks.addLast(check);
+            if (attribution.passedChecks.size() > MAX_PASSED_CHECKS) {
+                attribution.passedChecks.removeFirst();
+            }
+            faults.recordPassedCheck(check);
+        }
+    }
+
+    private void recordFailure(BuildFailure failure, @Nullable AttributionCheck check) {
+        if (!attribution.quarantines.containsKey(failure.getWorkerName())) {
+            if (check != null) {
+                faults.recordFailedCheck(check, failure);
+            }
+            faults.recordFailure(failure);
+        }
+        quarantine.recordFailure(
+                failure, check == null ? failure.build().getSpec().head() : check.trigger());
+        quarantine.reinstateExoneratedWorkers();
+    }
+
+    private void scheduleReview(PendingChange change) {
+        if (!BuildFailure.listFailures(change).isEmpty()) {
+            attribution.uncheckedChanges.add(change.getId());
+        }
+        if (change.isFailureDeferred()) {
+            attribution.unconfirmedChanges.add(change.getId());
+            verdicts.scheduleEvaluation(change);
+        }
+    }
+}

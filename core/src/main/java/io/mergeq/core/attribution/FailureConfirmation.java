@@ -1,0 +1,161 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.VerdictRules;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the failures of one change are its own fault. That takes three builds, in funding order: a build of the
+ * change fails, a check of the mainline alone passes on the failed targets, and a build of the change fails again on a
+ * worker that is known to work. No single period of outage or breakage can cause both failures and spare the check.
+ *
+ * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just
+ * after the failure have passed, the farm was working, and the second failure may precede the check or be a dependent's.
+ */
+@Internal
+public final class FailureConfirmation {
+    /** With this many failures, two of them need not name a common target. */
+    private static final int FAILURES_WITHOUT_COMMON_SYMPTOM = 4;
+
+    private final QueueState state;
+    private final PendingChange change;
+    private final List<BuildFailure> failures;
+
+    /** A failure, and a later check of its targets. */
+    private record Baseline(BuildFailure failure, AttributionCheck check) {}
+
+    public FailureConfirmation(QueueState state, PendingChange change) {
+        this.state = state;
+        this.change = change;
+        this.failures = listOwnFailures();
+    }
+
+    public boolean isConfirmed() {
+        return listBaselines(state.attribution.passedChecks).stream()
+                .anyMatch(baseline -> isIsolatedFailure(baseline)
+                        || streamRepeatedFailures(baseline)
+                                .anyMatch(failure -> isTrustedWorker(failure.getWorkerName(), baseline)));
+    }
+
+    /** Returns the workers that may run a confirming build, or null if the verdict waits for no such build now. */
+    @Nullable
+    Predicate<String> findConfirmingWorkers() {
+        List<Baseline> baselines = listBaselines(state.attribution.listUsableChecks());
+        if (baselines.isEmpty() || baselines.stream().anyMatch(this::isAwaitingResult) || isConfirmed()) {
+            return null;
+        }
+        return workerName -> baselines.stream().anyMatch(baseline -> isTrustedWorker(workerName, baseline));
+    }
+
+    /** Returns the failures of {@code change} that no dependency explains. */
+    private List<BuildFailure> listOwnFailures() {
+        List<BuildFailure> all = BuildFailure.listFailures(change);
+        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
+            return all.stream()
+                    .filter(failure -> VerdictRules.isAttributableLoss(failure.build()))
+                    .toList();
+        }
+        List<BuildFailure> matching = VerdictRules.findMatchingFailures(change).stream()
+                .map(failure -> BuildFailure.of(failure.build()))
+                .toList();
+        return all.stream()
+                .filter(failure -> matching.contains(failure)
+                        || (BuildFailure.hasFailedCommand(failure.build())
+                                && matching.stream().anyMatch(failure::hasSameSymptom)
+                                && !includesOtherSuspect(failure)))
+                .toList();
+    }
+
+    /** Returns whether the tree of {@code failure} holds a dependency on its targets that has not landed. */
+    private boolean includesOtherSuspect(BuildFailure failure) {
+        return failure.build().getSpec().assumesLanded().listIds(state).stream()
+                .filter(id -> !(state.findVerdict(id) instanceof Verdict.Landed))
+                .map(id -> Objects.requireNonNull(state.findSubmission(id)).spec())
+                .anyMatch(dependency -> TargetSet.intersectsSorted(dependency.targets(), failure.getTargets()));
+    }
+
+    private List<Baseline> listBaselines(Collection<AttributionCheck> checks) {
+        return failures.stream()
+                .filter(failure -> !state.attribution.hasMainlineFaultOn(failure.getTargets()))
+                .flatMap(failure ->
+                        checks.stream().filter(failure::isCoveredBy).map(check -> new Baseline(failure, check)))
+                .toList();
+    }
+
+    private boolean isIsolatedFailure(Baseline baseline) {
+        BuildFailure first = baseline.failure;
+        return wasFarmWorking(first)
+                && !isOutlivedByRetry(first)
+                && VerdictRules.streamFailedBuildsWith(change)
+                        .map(BuildFailure::of)
+                        .anyMatch(second -> !second.equals(first)
+                                && (!second.getWorkerName().equals(first.getWorkerName())
+                                        || isOnlyWorker(first.getWorkerName()))
+                                && isTrustedWorker(second.getWorkerName(), baseline)
+                                && ((first.namedTargets().isEmpty()
+                                                || second.namedTargets().isEmpty())
+                                        ? wasFarmWorking(second)
+                                        : first.hasSameSymptom(second)));
+    }
+
+    private boolean wasFarmWorking(BuildFailure failure) {
+        return state.attribution.wasFarmWorkingAt(failure.build().getSpec().fundedAtMs());
+    }
+
+    private boolean isAwaitingResult(Baseline baseline) {
+        return change.runningBuilds.stream().anyMatch(build -> followsCheck(build, baseline))
+                || (state.attribution.runningChecks.containsKey(baseline.check.build())
+                        && streamRepeatedFailures(baseline).findAny().isPresent());
+    }
+
+    private Stream<BuildFailure> streamRepeatedFailures(Baseline baseline) {
+
+        return failures.stream()
+                .filter(failure -> followsCheck(failure.build(), baseline)
+                        && (failure.hasSameSymptom(baseline.failure)
+                                || failures.size() >= FAILURES_WITHOUT_COMMON_SYMPTOM));
+    }
+
+    private static boolean followsCheck(Build build, Baseline baseline) {
+        return build.getId().isAfter(baseline.check.build());
+    }
+
+    /** Returns whether a retry has already run much longer than {@code failure}, which may then have been transient. */
+    private boolean isOutlivedByRetry(BuildFailure failure) {
+        long maxAgeMs =
+                BuildFailure.MAX_DURATION_RATIO * failure.build().getRecord().getDurationMs();
+        return change.runningBuilds.stream()
+                .anyMatch(build -> build.getId().isAfter(failure.getId())
+                        && state.timeMs - build.getSpec().fundedAtMs() > maxAgeMs);
+    }
+
+    private boolean isTrustedWorker(String workerName, Baseline baseline) {
+        String checkWorkerName = baseline.check.workerName();
+        if (workerName.equals(checkWorkerName)) {
+            return true;
+        }
+        if (workerName.equals(baseline.failure.getWorkerName())) {
+            return isOnlyWorker(workerName) && hasPassedSince(workerName, baseline);
+        }
+        // Workers that run one build each can never show a pass.
+        return hasPassedSince(workerName, baseline) || !state.ledger.hasActiveWorker(checkWorkerName::equals);
+    }
+
+    private boolean isOnlyWorker(String workerName) {
+        return !state.ledger.hasActiveWorker(name -> !name.equals(workerName));
+    }
+
+    private boolean hasPassedSince(String workerName, Baseline baseline) {
+        return state.attribution.getHealth(workerName).lastPassedBuild().isAfter(baseline.failure.getId());
+    }
+}

@@ -1,0 +1,40 @@
+package io.mergeq.core.command;
+
+/** Handles every type of {@link Command}. A type without a handler does not compile. */
+public interface CommandVisitor<X extends Exception> {
+    void visit(Command.InitializeQueue command) throws X;
+
+    void visit(Command.RaiseRulesVersion command) throws X;
+
+    void visit(Command.SubmitChange command) throws X;
+
+    void visit(Command.SubmitBranch command) throws X;
+
+    void visit(Command.CancelChange command) throws X;
+
+    void visit(Command.FundBuild command) throws X;
+
+    void visit(Command.PreemptBuild command) throws X;
+
+    void visit(Command.FinishBuild command) throws X;
+
+    void visit(Command.FailChange command) throws X;
+
+    void visit(Command.RequirePasses command) throws X;
+
+    void visit(Command.AdvanceTime command) throws X;
+
+    void visit(Command.OpenSession command) throws X;
+
+    void visit(Command.ClaimSession command) throws X;
+
+    void visit(Command.SetSessionSuspected command) throws X;
+
+    void visit(Command.CloseSession command) throws X;
+
+    void visit(Command.ApplyControl command) throws X;
+
+    void visit(Command.Control command) throws X;
+
+    void visit(MainlineCommand command) throws X;
+}

@@ -1,0 +1,101 @@
+package io.mergeq.core.command;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader reports about the git remote. Each names the state that it expects, so a late one is rejected. */
+public sealed interface MainlineCommand extends Command.RepositoryCommand {
+    <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X;
+
+    @Override
+    default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+        visitor.visit(this);
+    }
+
+    /**
+     * Records a new tip. After the first one, changes land only through intents.
+     *
+     * @param expectedSequence {@link QueueView#getNextSequence} when the changes that {@code update} covers were read
+     * @param landsWithoutBuild whether the verdicts of the update's landed changes name no build. Earlier releases named any
+     *     passed build, although it may have tested another tree, and their commands keep that effect
+     */
+    record UpdateMainline(MainlineUpdate update, long expectedSequence, boolean landsWithoutBuild)
+            implements MainlineCommand {
+        /** Creates the command of an earlier release. */
+        public UpdateMainline(MainlineUpdate update, long expectedSequence) {
+            this(update, expectedSequence, false);
+        }
+
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Opens an intent. Its members accept no other verdict until it completes or is abandoned. */
+    record BeginLanding(LandingIntent intent) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Lands the members of an intent whose push took effect. */
+    record CompleteLanding(String intentId) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Closes an intent whose push can no longer take effect. Its members stay pending. */
+    record AbandonLanding(String intentId, String reason) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Fails a change without dependencies that cannot be merged with or pushed onto {@code mainlineCommit}. */
+    record RejectChange(ChangeId change, String mainlineCommit, FailureReason reason, String message)
+            implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Builds a change again on all targets, because on {@code mainlineCommit} it affects some that it does not list. */
+    record WidenTargets(ChangeId change, String mainlineCommit) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V2;
+        }
+    }
+
+    /** Records why the remote cannot be used, or with null that it can. */
+    record SetRemoteError(@Nullable String message) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Builds a broken mainline again, in case the cause was outside the repository. */
+    record RecheckMainline() implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+}

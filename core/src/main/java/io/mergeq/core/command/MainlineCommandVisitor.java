@@ -1,0 +1,20 @@
+package io.mergeq.core.command;
+
+/** Handles every type of {@link MainlineCommand}. A type without a handler does not compile. */
+public interface MainlineCommandVisitor<X extends Exception> {
+    void visit(MainlineCommand.UpdateMainline command) throws X;
+
+    void visit(MainlineCommand.BeginLanding command) throws X;
+
+    void visit(MainlineCommand.CompleteLanding command) throws X;
+
+    void visit(MainlineCommand.AbandonLanding command) throws X;
+
+    void visit(MainlineCommand.RejectChange command) throws X;
+
+    void visit(MainlineCommand.WidenTargets command) throws X;
+
+    void visit(MainlineCommand.SetRemoteError command) throws X;
+
+    void visit(MainlineCommand.RecheckMainline command) throws X;
+}

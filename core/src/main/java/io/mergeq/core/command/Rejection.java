@@ -1,0 +1,25 @@
+package io.mergeq.core.command;
+
+/** Why a command had no effect. */
+public record Rejection(Reason reason, String message) {
+    /** The rule that the command broke. */
+    public enum Reason {
+        INVALID_ARGUMENT,
+        CONFLICTING_CONTENT,
+        UNKNOWN_CHANGE,
+        UNKNOWN_PARENT,
+        UNKNOWN_BUILD,
+        UNKNOWN_SESSION,
+        UNKNOWN_WORKER,
+        CHANGE_FINAL,
+        PERMISSION_DENIED,
+        STALE_CONTROL,
+        NO_FREE_SLOT,
+        INVALID_PATH,
+        DUPLICATE_BUILD,
+        INSUFFICIENT_EVIDENCE,
+        STALE_ANALYSIS,
+        CHANGE_LANDING,
+        STALE_MAINLINE
+    }
+}

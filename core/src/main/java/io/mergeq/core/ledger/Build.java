@@ -1,0 +1,130 @@
+package io.mergeq.core.ledger;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.SequenceSet;
+import java.util.List;
+import java.util.TreeSet;
+
+/** A live view of a build. Only the state machine mutates it. */
+public final class Build {
+    private final PendingChange head;
+    private final SequenceSet included;
+
+    /** The dependencies that a path assumes not to land. A probe does not list them. */
+    private SequenceSet omitted;
+
+    private BuildRecord record;
+
+    @Internal
+    public Build(PendingChange head, SequenceSet included, SequenceSet omitted, BuildRecord record) {
+        this.head = head;
+        this.included = included;
+        this.omitted = omitted;
+        this.record = record;
+    }
+
+    /** Creates a build whose {@code head} is outside the graph. */
+    @Internal
+    public Build(PendingChange head, BuildRecord record) {
+        this(head, SequenceSet.EMPTY, SequenceSet.EMPTY, record);
+    }
+
+    public BuildId getId() {
+        return record.spec().id();
+    }
+
+    public PendingChange getHead() {
+        return head;
+    }
+
+    public BuildSpec getSpec() {
+        return record.spec();
+    }
+
+    public BuildKind getKind() {
+        return record.spec().kind();
+    }
+
+    public BuildRecord getRecord() {
+        return record;
+    }
+
+    /** Returns whether the build's tree holds {@code dependency}, an unresolved dependency of the head. */
+    public boolean includesDependency(PendingChange dependency) {
+        return included.contains(dependency.getSequence());
+    }
+
+    /** Returns the unresolved dependencies in the build's tree, in queue order, without reading the omitted ones. */
+    public List<PendingChange> getIncludedDependencies() {
+        return listDependencies(included);
+    }
+
+    /** Returns the other unresolved dependencies in queue order. Only for a probe does this read the included ones. */
+    public List<PendingChange> getOmittedDependencies() {
+        return getKind() == BuildKind.PROBE
+                ? head.getDependencies().stream()
+                        .filter(dependency -> !includesDependency(dependency))
+                        .toList()
+                : listDependencies(omitted);
+    }
+
+    /** Returns whether a pass of this build lands its head if its remaining assumptions hold. */
+    public boolean isEligibleForLanding() {
+        return getKind() != BuildKind.PROBE
+                && !record.isContradicted()
+                && record.cancelReason() != CancelReason.INVALIDATED;
+    }
+
+    private List<PendingChange> listDependencies(SequenceSet sequences) {
+        return head.graph == null ? List.of() : head.graph.listChangesAhead(head, sequences);
+    }
+
+    /** Records that a move made {@code sequences} dependencies of the head. */
+    @Internal
+    public void addDependencies(SequenceSet sequences) {
+        if (getKind() != BuildKind.PROBE) {
+            omitted = omitted.union(sequences.difference(included));
+        }
+    }
+
+    /** Returns whether {@code other}, a build of the same head, made the same assumptions, none of them wrong so far. */
+    @Internal
+    public boolean hasSamePath(Build other) {
+        return !record.isContradicted()
+                && !other.record.isContradicted()
+                && getOmittedDependencies().equals(other.getOmittedDependencies());
+    }
+
+    void recordCancelRequest(CancelReason reason) {
+        record = new BuildRecord(
+                record.spec(), reason, record.completion(), record.contradictedTargets(), record.jobUrl());
+    }
+
+    /** Records the CI job of {@code session}, which holds this build. */
+    void recordJob(WorkerSession session) {
+        if (session.claim() != null) {
+            record = new BuildRecord(
+                    record.spec(),
+                    record.cancelReason(),
+                    record.completion(),
+                    record.contradictedTargets(),
+                    session.claim().url());
+        }
+    }
+
+    void recordCompletion(BuildCompletion completion) {
+        record = new BuildRecord(
+                record.spec(), record.cancelReason(), completion, record.contradictedTargets(), record.jobUrl());
+    }
+
+    void recordContradiction(List<String> targets) {
+        if (targets.stream().allMatch(record::isContradictedOn)) {
+            return;
+        }
+        TreeSet<String> union = new TreeSet<>(record.contradictedTargets());
+        union.addAll(targets);
+        record = new BuildRecord(
+                record.spec(), record.cancelReason(), record.completion(), List.copyOf(union), record.jobUrl());
+    }
+}

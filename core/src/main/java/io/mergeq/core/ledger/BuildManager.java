@@ -1,0 +1,242 @@
+package io.mergeq.core.ledger;
+
+import static io.mergeq.core.command.Rejection.Reason.DUPLICATE_BUILD;
+import static io.mergeq.core.command.Rejection.Reason.INVALID_PATH;
+import static io.mergeq.core.command.Rejection.Reason.NO_FREE_SLOT;
+import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_BUILD;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.queue.ChangeList;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.PendingChange;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Funds, cancels and finishes builds. */
+@Internal
+public final class BuildManager {
+    private final QueueState state;
+
+    public BuildManager(QueueState state) {
+        this.state = state;
+    }
+
+    public void fundBuild(Command.FundBuild command) throws CommandRejectedException {
+        PendingChange head = state.requirePendingChange(command.head());
+        if (command.kind() == BuildKind.MAINLINE_CHECK) {
+            throw new CommandRejectedException(INVALID_PATH, "a check of the mainline has no head");
+        }
+        if (state.ledger.getFreeSlotCount() == 0) {
+            throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a build of " + head);
+        }
+        requirePlannedChange(head);
+        BuildPath path = BuildPath.resolveCommand(state, head, command);
+        chargeBuild(head, path, state.ledger.chooseSession(getAvoidedWorkers(head, findSamePathBuilds(head, path))));
+    }
+
+    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. No dependency affects its target. */
+    public void fundConfirmation(PendingChange head, WorkerSession session) {
+        BuildPath path = new BuildPath(
+                head.hasDependencies() ? BuildKind.PROBE : BuildKind.SPECULATIVE,
+                head.getPendingAncestors(),
+                List.of());
+        if (head.runningBuilds.stream().noneMatch(path::matchesBuild)) {
+            chargeBuild(head, path, session);
+        }
+    }
+
+    public Build fundMainlineCheck(List<String> targets, WorkerSession session) {
+        return chargeBuild(PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, session);
+    }
+
+    public void preemptBuild(BuildId id) throws CommandRejectedException {
+        Build build = requireChargedBuild(id);
+        if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+            throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
+        }
+        requirePlannedChange(build.getHead());
+        if (state.ledger.isFundingPaused()) {
+            throw new CommandRejectedException(NO_FREE_SLOT, "no build can replace build " + id + " during an outage");
+        }
+        requestCancel(build, CancelReason.PREEMPTED);
+    }
+
+    /** Discards the failures of all pending changes that {@code filter} selects. */
+    public void discardFailures(Predicate<BuildFailure> filter) {
+        state.getPendingChanges().forEach(head -> discardFailures(head, filter));
+    }
+
+    public void discardFailures(PendingChange head, Predicate<BuildFailure> filter) {
+        List<Build> failedBuilds = BuildFailure.listFailures(head).stream()
+                .filter(filter)
+                .map(BuildFailure::build)
+                .toList();
+        if (failedBuilds.isEmpty()) {
+            return;
+        }
+        for (Build build : failedBuilds) {
+            head.removeBuild(build);
+            build.recordCancelRequest(CancelReason.INVALIDATED);
+            head.addBuild(build);
+        }
+        head.deferredFailure = null;
+        state.events.add(new AttributionEvent.FailuresDiscarded(
+                head.getId(), failedBuilds.stream().map(Build::getId).toList()));
+    }
+
+    /** Cancels the running builds of {@code head}, and discards the results of all its builds. */
+    public void invalidateBuilds(PendingChange head) {
+        head.deferredFailure = null;
+        for (Build build : List.copyOf(head.runningBuilds)) {
+            requestCancel(build, CancelReason.INVALIDATED);
+        }
+        head.getBuilds().forEach(build -> build.recordCancelRequest(CancelReason.INVALIDATED));
+        List<Build> finishedBuilds = List.copyOf(head.conclusiveBuilds);
+        head.conclusiveBuilds.clear();
+        finishedBuilds.forEach(head::addBuild);
+    }
+
+    private Build chargeBuild(PendingChange head, BuildPath path, WorkerSession session) {
+
+        BuildSpec spec = new BuildSpec(
+                new BuildId(state.nextBuildId++),
+                head.getId(),
+                path.kind(),
+                head.fundedBuildCount++,
+                createChangeList(path.included()),
+                createChangeList(path.omitted()),
+                state.getFinalCount(FinalState.LANDED),
+                session.id(),
+                session.workerName(),
+                state.timeMs,
+                state.mainline.commit);
+        Build build = new Build(
+                head,
+                state.graph.findSequences(spec.assumesLanded()),
+                state.graph.findSequences(spec.assumesNotLanded()),
+                new BuildRecord(spec, null, null, List.of()));
+        head.addBuild(build);
+        state.graph.omissions.addBuild(build);
+        state.ledger.chargeSlot(build);
+        boolean listsTargets = path.kind() == BuildKind.MAINLINE_CHECK && state.rulesVersion >= RulesVersion.V2;
+        state.events.add(
+                new QueueEvent.BuildFunded(spec, listsTargets ? head.getSpec().targets() : List.of()));
+        return build;
+    }
+
+    private ChangeList createChangeList(List<PendingChange> changes) {
+        return state.rulesVersion >= RulesVersion.V2
+                ? ChangeList.ofSequences(
+                        changes.stream().mapToLong(PendingChange::getSequence).toArray())
+                : new ChangeList.Ids(changes.stream().map(PendingChange::getId).toList());
+    }
+
+    Build requireChargedBuild(BuildId id) throws CommandRejectedException {
+        Build build = state.ledger.findChargedBuild(id);
+        if (build == null) {
+            throw new CommandRejectedException(UNKNOWN_BUILD, "build " + id + " holds no slot");
+        }
+        return build;
+    }
+
+    /** Makes {@code build} cancelling if it is running. */
+    public void requestCancel(Build build, CancelReason reason) {
+        if (build.getRecord().state() == BuildState.RUNNING) {
+            build.getHead().removeBuild(build);
+            build.recordCancelRequest(reason);
+            state.ledger.recordCancelRequest(build);
+            build.getHead().addBuild(build);
+            state.events.add(new QueueEvent.BuildCancelRequested(build.getSpec(), reason));
+        }
+    }
+
+    /**
+     * Releases the slot of {@code build}. A build that was cancelled without a request is recorded as lost.
+     *
+     * @param mayBeCausedByBuild false if the worker shut down, or was already silent at funding
+     */
+    void finishBuild(Build build, BuildReport workerReport, boolean mayBeCausedByBuild) {
+        boolean cancelledWithoutRequest = workerReport.result() == BuildResult.CANCELLED
+                && build.getRecord().state() == BuildState.RUNNING;
+        BuildReport report = cancelledWithoutRequest
+                ? new BuildReport(BuildResult.LOST, List.of(), workerReport.message())
+                : workerReport;
+        if (build.getRecord().cancelReason() == CancelReason.INVALIDATED
+                && report.result().isConclusive()) {
+            report = BuildReport.of(BuildResult.CANCELLED);
+        }
+        // A worker gives a build up for causes outside the change, such as a remote that is down.
+        boolean attributable = mayBeCausedByBuild
+                && !cancelledWithoutRequest
+                && state.lastConclusiveResultAtMs > build.getSpec().fundedAtMs();
+        if (report.result().isConclusive()) {
+            state.lastConclusiveResultAtMs = state.timeMs;
+        }
+        build.getHead().removeBuild(build);
+        build.recordCompletion(new BuildCompletion(report, state.timeMs, attributable));
+        build.getHead().addBuild(build);
+        state.ledger.releaseSlot(build);
+        state.events.add(new QueueEvent.BuildFinished(build.getSpec(), report));
+    }
+
+    /** Marks the builds of {@code head} that assumed the opposite outcome of {@code dependency}, and cancels them. */
+    public void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed) {
+        List<String> sharedTargets = null;
+        for (Build build : head.getBuilds()) {
+            if (build.includesDependency(dependency) != landed
+                    && build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
+                if (sharedTargets == null) {
+                    sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
+                }
+                build.recordContradiction(sharedTargets);
+                if (build.getKind() != BuildKind.PROBE || (!landed && state.rulesVersion >= RulesVersion.V2)) {
+                    requestCancel(build, CancelReason.REFUTED);
+                }
+            }
+        }
+    }
+
+    /** Returns the running builds of {@code path}, and rejects a build that may not join them. */
+    private List<Build> findSamePathBuilds(PendingChange head, BuildPath path) throws CommandRejectedException {
+        BuildKind kind = path.kind();
+        List<Build> builds =
+                head.runningBuilds.stream().filter(path::matchesBuild).toList();
+        List<Build> sameKindBuilds =
+                builds.stream().filter(build -> build.getKind() == kind).toList();
+        if (sameKindBuilds.size() >= (kind == BuildKind.HEDGE ? state.getMaxHedgeCount() : 1)) {
+            throw new CommandRejectedException(
+                    DUPLICATE_BUILD, "build " + sameKindBuilds.get(0).getId() + " already runs this path of " + head);
+        }
+        if (kind == BuildKind.HEDGE && builds.isEmpty()) {
+            throw new CommandRejectedException(INVALID_PATH, "hedged path of " + head + " is not running");
+        }
+        return builds;
+    }
+
+    private static void requirePlannedChange(PendingChange head) throws CommandRejectedException {
+        if (head.isFailureDeferred() && !head.resolved) {
+            throw new CommandRejectedException(INVALID_PATH, "the failure of change " + head + " is being confirmed");
+        }
+    }
+
+    /** Returns the workers that run the same path, or on which a build of {@code head} was lost or has failed. */
+    private Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
+        Stream<Build> lostBuilds = head.inconclusiveBuilds.stream()
+                .filter(build -> build.getRecord().result() == BuildResult.LOST);
+        Stream<Build> failedBuilds = head.conclusiveBuilds.stream()
+                .filter(build -> state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build));
+        return Stream.concat(samePathBuilds.stream(), Stream.concat(lostBuilds, failedBuilds))
+                .map(build -> build.getSpec().workerName())
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,119 @@
+package io.mergeq.core.ledger;
+
+import static io.mergeq.core.command.Rejection.Reason.INVALID_ARGUMENT;
+import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_BUILD;
+import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_SESSION;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.attribution.FailureAttributor;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.queue.VerdictManager;
+import java.util.List;
+import java.util.Objects;
+
+/** Applies the lifecycle of worker sessions and their build reports. */
+@Internal
+public final class SessionManager {
+    /** A delayed {@code OpenSession} can reopen an older session, which holds slots until it is closed again. */
+    static final int MAX_CLOSED_SESSIONS = 4_096;
+
+    private final QueueState state;
+    private final BuildManager builds;
+    private final VerdictManager verdicts;
+    private final FailureAttributor attributor;
+
+    public SessionManager(
+            QueueState state, BuildManager builds, VerdictManager verdicts, FailureAttributor attributor) {
+        this.state = state;
+        this.builds = builds;
+        this.verdicts = verdicts;
+        this.attributor = attributor;
+    }
+
+    public void openSession(Command.OpenSession command) throws CommandRejectedException {
+        if (command.slotCount() < 1) {
+            throw new CommandRejectedException(
+                    INVALID_ARGUMENT, "slotCount must be at least 1, got " + command.slotCount());
+        }
+        if (state.closedSessions.contains(command.session())) {
+            throw new CommandRejectedException(UNKNOWN_SESSION, "session " + command.session() + " is closed");
+        }
+        if (state.ledger.findSession(command.session()) == null) {
+            WorkerSession session = new WorkerSession(
+                    command.session(), command.workerName(), command.slotCount(), command.leaseMs(), false);
+            state.ledger.putSession(session);
+            state.events.add(new QueueEvent.SessionOpened(session));
+        }
+    }
+
+    public void claimSession(Command.ClaimSession command) throws CommandRejectedException {
+        WorkerSession session = requireSession(command.session());
+        if (!session.isUnclaimed() && !command.claim().equals(session.claim())) {
+            throw new CommandRejectedException(UNKNOWN_SESSION, "session " + session.id() + " already has a worker");
+        }
+        WorkerSession claimed = session.withClaim(command.claim());
+        state.ledger.putSession(claimed);
+        state.ledger.getSessionBuilds(session.id()).forEach(build -> build.recordJob(claimed));
+    }
+
+    public void setSessionSuspected(SessionId id, boolean suspected) throws CommandRejectedException {
+        WorkerSession current = requireSession(id);
+        if (current.suspected() == suspected) {
+            return;
+        }
+        WorkerSession updated = new WorkerSession(
+                id, current.workerName(), current.slotCount(), current.leaseMs(), suspected, current.claim());
+        state.ledger.putSession(updated);
+        state.events.add(new QueueEvent.SessionSuspicionChanged(updated));
+        if (suspected) {
+            for (Build build : state.ledger.getSessionBuilds(id)) {
+                builds.requestCancel(build, CancelReason.SESSION_SUSPECTED);
+            }
+        }
+    }
+
+    public void closeSession(Command.CloseSession command) throws CommandRejectedException {
+        SessionId id = command.session();
+        WorkerSession session = requireSession(id);
+        state.closedSessions.add(id);
+        if (state.closedSessions.size() > MAX_CLOSED_SESSIONS) {
+            state.closedSessions.remove(state.closedSessions.iterator().next());
+        }
+        long silentSinceMs = Objects.requireNonNullElse(command.silentSinceMs(), Long.MAX_VALUE);
+        BuildReport report = new BuildReport(
+                BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
+        for (Build build : state.ledger.getSessionBuilds(id)) {
+            finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs);
+            attributor.recordResult(build, /* isWorkerError= */ false);
+        }
+        state.ledger.removeSession(id);
+        attributor.recordSessionClosed(session.workerName());
+        state.events.add(new QueueEvent.SessionClosed(session));
+    }
+
+    public void applyReport(Command.FinishBuild command) throws CommandRejectedException {
+        Build build = builds.requireChargedBuild(command.build());
+        if (!build.getSpec().session().equals(command.session())) {
+            throw new CommandRejectedException(
+                    UNKNOWN_BUILD, "build " + command.build() + " does not belong to session " + command.session());
+        }
+        finishBuild(build, command.report(), command.report().result() != BuildResult.CANCELLED);
+        attributor.recordResult(build, command.report().result() == BuildResult.LOST);
+    }
+
+    private void finishBuild(Build build, BuildReport report, boolean mayBeCausedByBuild) {
+        builds.finishBuild(build, report, mayBeCausedByBuild);
+        verdicts.scheduleEvaluation(build.getHead());
+    }
+
+    private WorkerSession requireSession(SessionId id) throws CommandRejectedException {
+        WorkerSession session = state.ledger.findSession(id);
+        if (session == null) {
+            throw new CommandRejectedException(UNKNOWN_SESSION, "session " + id + " is not open");
+        }
+        return session;
+    }
+}

@@ -1,0 +1,86 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts a branch, supersedes its earlier change and records a merge failure, all in one transition. */
+@Internal
+public final class BranchSubmissionManager {
+    private final QueueState state;
+    private final SubmissionManager submissions;
+    private final VerdictManager verdicts;
+
+    public BranchSubmissionManager(QueueState state, SubmissionManager submissions, VerdictManager verdicts) {
+        this.state = state;
+        this.submissions = submissions;
+        this.verdicts = verdicts;
+    }
+
+    public SubmissionLog.Read readSubmissionLog(SubmissionLog.@Nullable Entry knownEntry) {
+        SubmissionLog.Entry lastEntry = state.submissionLog.getLastEntry();
+        return new SubmissionLog.Read(
+                lastEntry,
+                lastEntry.sharesLog(knownEntry)
+                        ? null
+                        : List.copyOf(state.getPendingSubmissions().values()),
+                state.nextSequence,
+                state.getMainline().getCommit(),
+                state.timeMs,
+                state.rulesVersion);
+    }
+
+    public void submitBranch(BranchSubmission branch) throws CommandRejectedException {
+        Submission submission = branch.submission();
+        ChangeId id = submission.spec().id();
+        if (state.findSubmission(id) != null) {
+            submissions.submitChange(submission);
+            return;
+        }
+        requireCurrentAnalysis(branch);
+        PendingChange superseded = findSupersededChange(branch);
+        // This is the last step that can reject the command, and the first that mutates the state.
+        submissions.submitChange(submission);
+        if (state.rulesVersion >= RulesVersion.V2) {
+            state.mainline.analysisConflicts.invalidateAnalyses(branch.conflictKeys(), state.nextSequence);
+        }
+        if (superseded != null) {
+            verdicts.resolveChange(superseded, new Verdict.Cancelled(submission.submitter(), id));
+        }
+        if (branch.failure() != null) {
+            verdicts.resolveChange(state.requireUndecidedChange(id), branch.failure());
+        }
+    }
+
+    private void requireCurrentAnalysis(BranchSubmission branch) throws CommandRejectedException {
+        boolean unchanged = branch.expectedSequence() == state.nextSequence
+                && branch.expectedMainlineCommit().equals(state.getMainline().getCommit());
+        // If the superseded change has landed, its commits are no longer part of the new one.
+        boolean unaffected = state.mainline.analysisConflicts.isAnalysisValid(branch)
+                && (branch.supersedes() == null || state.findUndecidedChange(branch.supersedes()) != null);
+        if (!(unchanged || unaffected) || state.timeMs >= branch.expiresAtMs()) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.STALE_ANALYSIS, "the queue changed during the analysis of the branch");
+        }
+    }
+
+    private @Nullable PendingChange findSupersededChange(BranchSubmission branch) throws CommandRejectedException {
+        ChangeId id = branch.supersedes();
+        Submission earlier = id == null ? null : state.getPendingSubmissions().get(id);
+        if (earlier == null) {
+            return null;
+        }
+        if (!branch.administrator()
+                && !earlier.submitter().equals(branch.submission().submitter())) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.PERMISSION_DENIED,
+                    "the branch is pending as change " + id + ", which only " + earlier.submitter()
+                            + " or an administrator may supersede");
+        }
+        return state.requireUndecidedChange(earlier.spec().id());
+    }
+}

@@ -1,0 +1,166 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.HeapSizes;
+import io.mergeq.core.Internal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending changes in queue order, overall and for each target. A change depends on every earlier one that shares a target
+ * with it. {@link Conflicts} derives these edges, so memory is linear in the changes and their targets.
+ */
+@Internal
+public final class DependencyGraph {
+    public final OmissionIndex omissions = new OmissionIndex();
+
+    private final TargetQueue allChanges = new TargetQueue("");
+    private final TargetQueue wildcardChanges = new TargetQueue(ChangeSpec.ALL_TARGETS);
+    private final Map<String, TargetQueue> queuesByTarget =
+            new HashMap<>(Map.of(ChangeSpec.ALL_TARGETS, wildcardChanges));
+    private final Map<ChangeId, PendingChange> changesById = new HashMap<>();
+    private final Map<Long, PendingChange> changesBySequence = new HashMap<>();
+    private final Map<String, Set<PendingChange>> changesByAuthor = new HashMap<>();
+
+    /** Whether {@link MoveManager} must compare the order with the urgencies. It is derived state, which snapshots omit. */
+    boolean orderStale;
+
+    public long estimateIndexBytes() {
+        return (long) HeapSizes.INDEXED_TARGET_BYTES * (queuesByTarget.size() - 1);
+    }
+
+    public List<PendingChange> getChanges() {
+        return allChanges;
+    }
+
+    public Collection<PendingChange> getChangesByAuthor(String author) {
+        return Collections.unmodifiableCollection(changesByAuthor.getOrDefault(author, Set.of()));
+    }
+
+    public TargetQueue getTargetQueue(String target) {
+        TargetQueue queue = queuesByTarget.get(target);
+        return queue != null ? queue : new TargetQueue(target);
+    }
+
+    @Nullable
+    public PendingChange findChange(ChangeId id) {
+        return changesById.get(id);
+    }
+
+    @Nullable
+    public PendingChange findChange(long sequence) {
+        return changesBySequence.get(sequence);
+    }
+
+    /** Returns the sequences of {@code changes}, possibly without those that have left the graph. */
+    public SequenceSet findSequences(ChangeList changes) {
+        if (changes instanceof ChangeList.Ids list) {
+            return SequenceSet.of(list.ids().stream()
+                    .map(changesById::get)
+                    .filter(Objects::nonNull)
+                    .mapToLong(PendingChange::getSequence));
+        }
+        return ((ChangeList.Sequences) changes).toSet();
+    }
+
+    /** Returns those of {@code sequences} that are in the graph and precede {@code head}, in queue order. */
+    public List<PendingChange> listChangesAhead(PendingChange head, SequenceSet sequences) {
+        return sequences
+                .streamSequences()
+                .mapToObj(changesBySequence::get)
+                .filter(change -> change != null && change.getRank() < head.getRank())
+                .sorted(PendingChange.QUEUE_ORDER)
+                .toList();
+    }
+
+    /** Inserts {@code change} at its rank. Its stack parent, if pending, must already be in the graph. */
+    public void addChange(PendingChange change) {
+        ChangeSpec spec = change.getSpec();
+        List<TargetQueue> queues = new ArrayList<>();
+        for (String target : spec.targets()) {
+            queues.add(queuesByTarget.computeIfAbsent(target, TargetQueue::new));
+        }
+        queues.add(wildcardChanges);
+        change.graph = this;
+        change.conflicts = new Conflicts(change, spec.affectsAllTargets() ? List.of(allChanges) : queues);
+        forEachContainingQueue(change, queue -> queue.insertChange(change));
+        change.pendingParent = spec.parent() == null ? null : changesById.get(spec.parent());
+        if (change.pendingParent != null) {
+            change.pendingParent.pendingChildren.add(change);
+        }
+        orderStale |= change.urgent || change.isPrioritized();
+        changesById.put(spec.id(), change);
+        changesBySequence.put(change.getSequence(), change);
+        changesByAuthor
+                .computeIfAbsent(spec.author(), unused -> new LinkedHashSet<>())
+                .add(change);
+    }
+
+    void removeChange(PendingChange change) {
+        orderStale |= change.isPrioritized();
+        changesById.remove(change.getId());
+        changesBySequence.remove(change.getSequence());
+        changesByAuthor.computeIfPresent(change.getSpec().author(), (unused, authorChanges) -> {
+            authorChanges.remove(change);
+            return authorChanges.isEmpty() ? null : authorChanges;
+        });
+        omissions.removeChange(change);
+        forEachContainingQueue(change, queue -> {
+            queue.removeChange(change);
+            if (queue.isEmpty() && !queue.getTarget().equals(ChangeSpec.ALL_TARGETS)) {
+                queuesByTarget.remove(queue.getTarget());
+            }
+        });
+        change.pendingChildren.forEach(child -> child.pendingParent = null);
+        change.pendingChildren.clear();
+        if (change.pendingParent != null) {
+            change.pendingParent.pendingChildren.remove(change);
+            change.pendingParent = null;
+        }
+        change.graph = null;
+        change.conflicts = new Conflicts(change, List.of());
+        change.resolved = true;
+    }
+
+    /** Moves {@code change} to the rank of {@code moveBarrier}, and returns the change that then follows it. */
+    @Nullable
+    PendingChange moveChange(PendingChange change, @Nullable Long moveBarrier) {
+        forEachContainingQueue(change, queue -> queue.removeChange(change));
+        change.moveBarrier = moveBarrier;
+        forEachContainingQueue(change, queue -> queue.insertChange(change));
+        return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
+    }
+
+    /** Returns at least the changes whose only dependency on one of their targets is {@code change}. */
+    List<PendingChange> listSuccessors(PendingChange change) {
+        Set<PendingChange> successors = new LinkedHashSet<>();
+        for (TargetQueue queue : change.getConflictQueues()) {
+            for (PendingChange successor : queue.getChangesBehind(change)) {
+                successors.add(successor);
+                if (!change.getSpec().affectsAllTargets() || successor.getSpec().affectsAllTargets()) {
+                    break;
+                }
+            }
+        }
+        return List.copyOf(successors);
+    }
+
+    private void forEachContainingQueue(PendingChange change, Consumer<TargetQueue> action) {
+        action.accept(allChanges);
+        if (change.getSpec().affectsAllTargets()) {
+            action.accept(wildcardChanges);
+        } else {
+            change.getConflictQueues()
+                    .subList(0, change.getSpec().targets().size())
+                    .forEach(action);
+        }
+    }
+}

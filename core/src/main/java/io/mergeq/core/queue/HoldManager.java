@@ -1,0 +1,115 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.ledger.BuildManager;
+import io.mergeq.core.mainline.HoldReason;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Moves changes out of the dependency graph and back. A change is held whenever its stack parent is. */
+@Internal
+public final class HoldManager {
+    private final QueueState state;
+    private final BuildManager builds;
+    private final Consumer<PendingChange> evaluationScheduler;
+
+    HoldManager(QueueState state, BuildManager builds, Consumer<PendingChange> evaluationScheduler) {
+        this.state = state;
+        this.builds = builds;
+        this.evaluationScheduler = evaluationScheduler;
+    }
+
+    /** Holds {@code root} and its stack descendants. If {@code root} is already held, only its reason changes. */
+    public void holdChange(PendingChange root, HoldReason reason) {
+        NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
+        for (PendingChange change = root; change != null; change = worklist.pollFirst()) {
+            HoldReason ownReason = change == root ? reason : HoldReason.PARENT_HELD;
+            boolean inGraph = change.holdReason == null;
+            change.holdReason = ownReason;
+            state.events.add(new MainlineEvent.ChangeHeld(change.getId(), ownReason));
+            if (inGraph) {
+                builds.invalidateBuilds(change);
+                for (PendingChange dependent : change.getDependents()) {
+                    if (dependent.fundedBuildCount > 0) {
+                        builds.refuteBuilds(dependent, change, false);
+                        evaluationScheduler.accept(dependent);
+                    }
+                }
+                worklist.addAll(change.pendingChildren);
+                state.graph.removeChange(change);
+                state.mainline.heldChanges.put(change.getId(), change);
+            }
+        }
+    }
+
+    /** Releases the changes whose hold reason no longer applies, except those whose parent stays held. */
+    public void releaseDueChanges() {
+        releaseChanges(change -> false);
+    }
+
+    /** Like {@link #releaseDueChanges}, and also releases the changes that {@code filter} selects. */
+    public void releaseChanges(Predicate<PendingChange> filter) {
+        releaseWhile(change -> !hasHeldParent(change) && (isReleaseDue(change) || filter.test(change)));
+    }
+
+    /** Releases {@code root} and its stack children where they are held, so that a verdict of {@code root} reaches them. */
+    void releaseForVerdict(PendingChange root, Verdict verdict) {
+        if (root.holdReason != null) {
+            releaseChange(root);
+        }
+        releaseChanges(change -> verdict.state() != FinalState.LANDED
+                && root.getId().equals(change.getSpec().parent()));
+    }
+
+    /** Holds {@code change} if it is in the graph, and makes it affect every target. */
+    public void widenTargets(PendingChange change) {
+        if (change.holdReason == null) {
+            holdChange(change, HoldReason.GRAPH_EXTENDED);
+        }
+        change.widenTargets();
+        Submission old = state.removePendingSubmission(change.getId());
+        state.addPendingSubmission(
+                new Submission(change.getSpec(), old.payload(), old.submitter(), old.contentDigest()));
+    }
+
+    public boolean hasHeldParent(PendingChange change) {
+        return state.mainline.heldChanges.containsKey(change.getSpec().parent());
+    }
+
+    /** A parent that was released once follows its held child in queue order, so one pass may not suffice. */
+    private void releaseWhile(Predicate<PendingChange> filter) {
+        int previousCount = 0;
+        while (previousCount != state.mainline.heldChanges.size()) {
+            previousCount = state.mainline.heldChanges.size();
+            for (PendingChange change : state.mainline.getHeldChanges()) {
+                if (filter.test(change)) {
+                    releaseChange(change);
+                }
+            }
+        }
+    }
+
+    private boolean isReleaseDue(PendingChange change) {
+        return switch (Objects.requireNonNull(change.holdReason)) {
+            case PARENT_HELD, GRAPH_EXTENDED -> true;
+            case REWRITE_CONFLICT -> false;
+            case MAINLINE_BROKEN ->
+                state.mainline.isVerified()
+                        && !state.attribution.hasBreakageOn(change.getSpec().targets());
+            case MAINLINE_UNVERIFIED, MAINLINE_REWRITTEN -> state.mainline.isVerified();
+        };
+    }
+
+    private void releaseChange(PendingChange change) {
+        state.mainline.heldChanges.remove(change.getId());
+        change.resetForRelease(state.nextSequence++);
+        state.addToGraph(change);
+        state.events.add(new MainlineEvent.ChangeReleased(
+                change.getId(), change.getSequence(), change.getSpec().targets()));
+    }
+}

@@ -1,0 +1,302 @@
+package io.mergeq.core.queue;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.attribution.DeferredFailure;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.mainline.HoldReason;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A live view of a change in the dependency graph. Only the state machine mutates it. */
+public final class PendingChange {
+    public static final Comparator<PendingChange> QUEUE_ORDER =
+            (first, second) -> Long.compare(first.getRank(), second.getRank());
+
+    /** The number of cancelled or lost builds retained per change. Older ones remain only in the event log. */
+    static final int MAX_INCONCLUSIVE_BUILDS = 32;
+
+    /** Exceeds every sequence. */
+    private static final long RANKS_PER_SEQUENCE = 1L << 31;
+
+    private ChangeSpec spec;
+    private long sequence;
+    private final long acceptedAtMs;
+
+    final List<PendingChange> pendingChildren = new ArrayList<>();
+
+    /** The dependents with a path that omits this change. {@link OmissionIndex} maintains it and {@link #indexedOmissions}. */
+    final List<PendingChange> omittingDependents = new ArrayList<>();
+
+    /** The changes that landed ahead of this one although their payloads name it. */
+    @Internal
+    public final List<ChangeId> landedReferrers = new ArrayList<>();
+
+    @Internal
+    public final List<Build> runningBuilds = new ArrayList<>();
+
+    final List<Build> cancellingBuilds = new ArrayList<>();
+
+    @Internal
+    public final List<Build> conclusiveBuilds = new ArrayList<>();
+
+    @Internal
+    public final List<Build> inconclusiveBuilds = new ArrayList<>();
+
+    Conflicts conflicts = new Conflicts(this, List.of());
+
+    /** The dependencies whose {@link #omittingDependents} list this change. */
+    SequenceSet indexedOmissions = SequenceSet.EMPTY;
+
+    @Nullable
+    @Internal
+    public DependencyGraph graph;
+
+    @Nullable
+    @Internal
+    public PendingChange pendingParent;
+
+    @Nullable
+    @Internal
+    public HoldReason holdReason;
+
+    @Nullable
+    @Internal
+    public DeferredFailure deferredFailure;
+
+    @Internal
+    public int requiredPassCount = 1;
+
+    @Internal
+    public int fundedBuildCount;
+
+    @Internal
+    public boolean urgent;
+
+    /** The smallest sequence that the change has been moved ahead of, or null if it is in its original position. */
+    @Nullable
+    @Internal
+    public Long moveBarrier;
+
+    /** Marks the change while {@link Conflicts} merges queues. */
+    boolean visited;
+
+    /** Whether the change is outside the graph: final or held. */
+    @Internal
+    public boolean resolved;
+
+    @Internal
+    public PendingChange(ChangeSpec spec, long sequence, long acceptedAtMs) {
+        this.spec = spec;
+        this.sequence = sequence;
+        this.acceptedAtMs = acceptedAtMs;
+    }
+
+    /** Creates the head of a {@link BuildKind#MAINLINE_CHECK}, which never enters the graph. */
+    @Internal
+    public static PendingChange createMainlineHead(List<String> targets) {
+        PendingChange head = new PendingChange(new ChangeSpec(ChangeId.MAINLINE, "", "", targets, 0, null), -1, 0);
+        head.resolved = true;
+        return head;
+    }
+
+    static SequenceSet collectSequences(List<PendingChange> changes) {
+        return SequenceSet.of(changes.stream().mapToLong(PendingChange::getSequence));
+    }
+
+    public ChangeId getId() {
+        return spec.id();
+    }
+
+    public ChangeSpec getSpec() {
+        return spec;
+    }
+
+    /** Returns the index in the order of acceptances and releases. A move does not change it. */
+    public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the key of {@link #QUEUE_ORDER}. Every dependency has a smaller one. Only a move or a release changes it. */
+    public long getRank() {
+        return computeRank(moveBarrier);
+    }
+
+    long computeRank(@Nullable Long barrier) {
+        return barrier == null ? (sequence + 1) * RANKS_PER_SEQUENCE - 1 : barrier * RANKS_PER_SEQUENCE + sequence;
+    }
+
+    public long getAcceptedAtMs() {
+        return acceptedAtMs;
+    }
+
+    /** Returns why the change is held, or null while it is in the graph. */
+    public @Nullable HoldReason getHoldReason() {
+        return holdReason;
+    }
+
+    /** Returns whether the state machine is confirming a failure of this change. It then funds the change's builds itself. */
+    public boolean isFailureDeferred() {
+        return deferredFailure != null;
+    }
+
+    /** Returns the number of matching passes that the change needs to land: see {@link Command.RequirePasses}. */
+    public int getRequiredPassCount() {
+        return requiredPassCount;
+    }
+
+    public boolean isUrgent() {
+        return urgent;
+    }
+
+    /** Returns whether the change was moved ahead, because it or a stack descendant is urgent. */
+    public boolean isPrioritized() {
+        return moveBarrier != null;
+    }
+
+    /** Returns the stack parent while that is pending. It is always one of {@link #getDependencies}. */
+    public @Nullable PendingChange getPendingParent() {
+        return pendingParent;
+    }
+
+    /** Returns the pending stack ancestors in queue order. */
+    public List<PendingChange> getPendingAncestors() {
+        List<PendingChange> ancestors = new ArrayList<>();
+        for (PendingChange ancestor = pendingParent; ancestor != null; ancestor = ancestor.pendingParent) {
+            ancestors.add(ancestor);
+        }
+        Collections.reverse(ancestors);
+        return ancestors;
+    }
+
+    /** Returns the changes whose {@link #getPendingParent} is this one, in queue order. */
+    public List<PendingChange> getPendingChildren() {
+        return pendingChildren.stream().sorted(QUEUE_ORDER).toList();
+    }
+
+    /**
+     * Returns the queues that hold the conflicting changes: one for each target in order, and then that of the changes which
+     * affect all targets. A change that itself affects all targets has only the queue of all changes. A final or held one has none.
+     */
+    public List<TargetQueue> getConflictQueues() {
+        return conflicts.getQueues();
+    }
+
+    public boolean hasDependencies() {
+        return conflicts.hasDependencies();
+    }
+
+    /** Returns whether an unresolved dependency affects {@code target}. */
+    public boolean hasDependencyOn(String target) {
+        return conflicts.hasDependencyOn(target);
+    }
+
+    /** Returns whether {@code other} is an unresolved dependency. */
+    public boolean dependsOn(PendingChange other) {
+        return !resolved
+                && !other.resolved
+                && other.getRank() < getRank()
+                && !spec.getSharedTargets(other.spec).isEmpty();
+    }
+
+    /** Tests the unresolved dependencies up to the first mismatch. One may be tested once for each shared target. */
+    public boolean allDependenciesMatch(Predicate<PendingChange> predicate) {
+        return conflicts.allDependenciesMatch(predicate);
+    }
+
+    /** Counts the unresolved dependencies, in time linear in all but the longest of {@link #getConflictQueues}. */
+    public int countDependencies() {
+        return conflicts.countDependencies();
+    }
+
+    /** Computes the unresolved dependencies in queue order, in time linear in {@link #getConflictQueues}. */
+    public List<PendingChange> getDependencies() {
+        return listNearestDependencies(Integer.MAX_VALUE);
+    }
+
+    /** Computes the last {@code limit} of {@link #getDependencies}, in time linear in {@code limit} for each target. */
+    public List<PendingChange> listNearestDependencies(int limit) {
+        return conflicts.listNearestDependencies(limit);
+    }
+
+    /** Like {@link #getDependencies}, for the pending changes that depend on this one. */
+    public List<PendingChange> getDependents() {
+        return conflicts.listDependents();
+    }
+
+    /** Returns the builds of this head that run and have no cancel request. */
+    public List<Build> getRunningBuilds() {
+        return Collections.unmodifiableList(runningBuilds);
+    }
+
+    /** Returns the builds of this head that passed or failed, in completion order. */
+    public List<Build> getConclusiveBuilds() {
+        return Collections.unmodifiableList(conclusiveBuilds);
+    }
+
+    /** Returns the retained builds of this head in funding order. */
+    public List<BuildRecord> getBuildRecords() {
+        return getBuilds().stream()
+                .map(Build::getRecord)
+                .sorted(Comparator.comparingInt(build -> build.spec().ordinal()))
+                .toList();
+    }
+
+    /** Returns a copy of the retained builds. {@link #addBuild} restores them from this order. */
+    @Internal
+    public List<Build> getBuilds() {
+        List<Build> builds = new ArrayList<>(runningBuilds);
+        builds.addAll(cancellingBuilds);
+        builds.addAll(conclusiveBuilds);
+        builds.addAll(inconclusiveBuilds);
+        return builds;
+    }
+
+    void widenTargets() {
+        spec = spec.withAdditionalTargets(List.of(ChangeSpec.ALL_TARGETS));
+    }
+
+    void resetForRelease(long newSequence) {
+        sequence = newSequence;
+        moveBarrier = null;
+        holdReason = null;
+        resolved = false;
+    }
+
+    @Internal
+    public void addBuild(Build build) {
+        getBuildList(build.getRecord()).add(build);
+        if (inconclusiveBuilds.size() > MAX_INCONCLUSIVE_BUILDS) {
+            inconclusiveBuilds.remove(0);
+        }
+    }
+
+    @Internal
+    public void removeBuild(Build build) {
+        getBuildList(build.getRecord()).remove(build);
+    }
+
+    private List<Build> getBuildList(BuildRecord build) {
+        BuildResult result = build.result();
+        if (result == null) {
+            return build.state() == BuildState.RUNNING ? runningBuilds : cancellingBuilds;
+        }
+        return result.isConclusive() && build.cancelReason() != CancelReason.INVALIDATED
+                ? conclusiveBuilds
+                : inconclusiveBuilds;
+    }
+
+    @Override
+    public String toString() {
+        return spec.id().value();
+    }
+}

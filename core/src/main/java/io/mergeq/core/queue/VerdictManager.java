@@ -1,0 +1,223 @@
+package io.mergeq.core.queue;
+
+import static io.mergeq.core.command.Rejection.Reason.INSUFFICIENT_EVIDENCE;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.DeferredFailure;
+import io.mergeq.core.attribution.FailureConfirmation;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildCompletion;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildManager;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.QueueMode;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes changes final, and applies every consequence in the same transition. */
+@Internal
+public final class VerdictManager {
+    private final QueueState state;
+    private final BuildManager builds;
+    private final HoldManager holds;
+    private final MoveManager moves;
+
+    /** The changes whose verdict must be re-evaluated before the transition ends. */
+    private final NavigableSet<PendingChange> worklist = new TreeSet<>(PendingChange.QUEUE_ORDER);
+
+    /** The worklist entries whose stack parent did not land. */
+    private final Set<PendingChange> orphans = new HashSet<>();
+
+    public VerdictManager(QueueState state, BuildManager builds) {
+        this.state = state;
+        this.builds = builds;
+        this.moves = new MoveManager(state, builds);
+        this.holds = new HoldManager(state, builds, worklist::add);
+    }
+
+    MoveManager getMoves() {
+        return moves;
+    }
+
+    public HoldManager getHolds() {
+        return holds;
+    }
+
+    public void failChange(Command.FailChange command) throws CommandRejectedException {
+        PendingChange change = state.requirePendingChange(command.change());
+        // A coordinator of rules version 1 ignores the candidates, and all must store the same verdict.
+        List<ChangeId> candidates = state.rulesVersion >= RulesVersion.V2 ? command.conflictCandidates() : List.of();
+        Verdict verdict = findBuildFailureVerdict(change, command.conflictsWith(), candidates);
+        if (verdict == null) {
+            throw new CommandRejectedException(
+                    INSUFFICIENT_EVIDENCE, "change " + change + " has no confirmed failure whose assumptions held");
+        }
+        resolveOrHoldChange(change, verdict);
+    }
+
+    public void requirePasses(Command.RequirePasses command) throws CommandRejectedException {
+        if (command.passCount() < 1 || command.passCount() > VerdictRules.MAX_REQUIRED_PASSES) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT,
+                    "passCount must be between 1 and " + VerdictRules.MAX_REQUIRED_PASSES + ", got "
+                            + command.passCount());
+        }
+        PendingChange change = state.requireUndecidedChange(command.change());
+        if (change.requiredPassCount != command.passCount()) {
+            change.requiredPassCount = command.passCount();
+            state.events.add(new AttributionEvent.PassesRequired(change.getId(), command.passCount()));
+            scheduleEvaluation(change);
+        }
+    }
+
+    public void scheduleEvaluation(PendingChange change) {
+        worklist.add(change);
+    }
+
+    void scheduleOrphanFailure(PendingChange change) {
+        orphans.add(change);
+        worklist.add(change);
+    }
+
+    /** Applies the due verdicts and moves. Moves change the order of the worklist, so they wait until it is empty. */
+    public void evaluateScheduledChanges() {
+        do {
+            resolveDueChanges();
+            worklist.addAll(moves.applyDueMoves());
+        } while (!worklist.isEmpty());
+    }
+
+    /** Resolves, in queue order, every scheduled change whose verdict is due, and then its dependents. */
+    private void resolveDueChanges() {
+        for (PendingChange change = worklist.pollFirst(); change != null; change = worklist.pollFirst()) {
+            Verdict verdict = change.resolved ? null : findDueVerdict(change);
+            if (verdict != null) {
+                resolveOrHoldChange(change, verdict);
+            } else {
+                change.deferredFailure = null;
+            }
+        }
+    }
+
+    public void resolveChange(PendingChange change, Verdict verdict) {
+        holds.releaseForVerdict(change, verdict);
+        int eventIndex = state.events.size();
+        for (Build build : List.copyOf(change.runningBuilds)) {
+            builds.requestCancel(build, CancelReason.HEAD_RESOLVED);
+        }
+        ChangeOutcome outcome = new ChangeOutcome(
+                change.getSpec(),
+                change.getSequence(),
+                change.getAcceptedAtMs(),
+                state.timeMs,
+                verdict,
+                change.getBuildRecords());
+        // The outcome records the cancel requests, but its event precedes theirs because it causes them.
+        state.events.add(eventIndex, new QueueEvent.ChangeResolved(outcome));
+        removeFromGraph(change, outcome.isLanded());
+        state.finalCounts.merge(verdict.state(), 1L, Long::sum);
+        Submission submission = state.removePendingSubmission(change.getId());
+        if (outcome.isLanded()) {
+            state.recordLandedReferrer(submission);
+        }
+        state.history.addChange(
+                new FinalChange(outcome, submission.payload(), submission.submitter(), submission.contentDigest()));
+    }
+
+    /** Refutes the builds that assumed the other outcome. A landing reads only the dependents that it can affect. */
+    private void removeFromGraph(PendingChange change, boolean landed) {
+        Collection<PendingChange> contradictedHeads =
+                landed ? state.graph.omissions.pollContradictedHeads(change) : change.getDependents();
+        contradictedHeads.forEach(head -> builds.refuteBuilds(head, change, landed));
+        if (!landed) {
+            change.pendingChildren.forEach(this::scheduleOrphanFailure);
+        }
+        List<PendingChange> successors = state.graph.listSuccessors(change);
+        state.graph.removeChange(change);
+        Stream.concat(contradictedHeads.stream(), successors.stream())
+                .filter(VerdictRules::canHaveDueVerdict)
+                .forEach(this::scheduleEvaluation);
+    }
+
+    /** Holds {@code change} if a direct push may be the cause of its failure, and defers the failure if anything else may. */
+    private void resolveOrHoldChange(PendingChange change, Verdict verdict) {
+        if (!(verdict instanceof Verdict.Failed failed)
+                || (failed.reason() != FailureReason.BUILD_FAILED && failed.reason() != FailureReason.BUILDS_LOST)) {
+            resolveChange(change, verdict);
+        } else if (state.mainline.unverifiedTargets.intersects(
+                List.of(Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS)))) {
+            holds.holdChange(
+                    change,
+                    state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
+        } else if (MoveManager.mayLackPrerequisite(change, verdict)) {
+            moves.clearPriority(change);
+        } else if (state.rulesVersion < RulesVersion.V2 || new FailureConfirmation(state, change).isConfirmed()) {
+            resolveChange(change, verdict);
+        } else if (!change.isFailureDeferred()) {
+            change.deferredFailure = new DeferredFailure(failed.conflictsWith(), failed.conflictCandidates());
+            state.attribution.uncheckedChanges.add(change.getId());
+            state.attribution.unconfirmedChanges.add(change.getId());
+            state.events.add(new AttributionEvent.FailureDeferred(change.getId()));
+        }
+    }
+
+    private @Nullable Verdict findDueVerdict(PendingChange change) {
+        if (orphans.remove(change)) {
+            String message = "stack parent " + change.getSpec().parent() + " did not land";
+            return new Verdict.Failed(FailureReason.PARENT_NOT_LANDED, message, null, null, null);
+        }
+        Build landingBuild = VerdictRules.findLandingBuild(change);
+        if (landingBuild != null) {
+            return !state.isLandingPausedFor(change) && state.mainline.getMode() == QueueMode.SIMULATED
+                    ? new Verdict.Landed(landingBuild.getId(), state.getFinalCount(FinalState.LANDED))
+                    : null;
+        }
+        Verdict mergeFailure = VerdictRules.findMergeFailure(change);
+        if (mergeFailure != null) {
+            return mergeFailure;
+        }
+        if (VerdictRules.hasReachedLossLimit(change, state.ledger)) {
+            String message = VerdictRules.MAX_LOST_BUILDS + " builds were lost while other builds completed";
+            return new Verdict.Failed(FailureReason.BUILDS_LOST, message, null, null, null);
+        }
+        DeferredFailure deferred = change.deferredFailure;
+        if (deferred != null) {
+            return findBuildFailureVerdict(change, deferred.conflictsWith(), deferred.conflictCandidates());
+        }
+        return VerdictRules.hasReachedFailureLimit(change) ? findBuildFailureVerdict(change, null, List.of()) : null;
+    }
+
+    private @Nullable Verdict findBuildFailureVerdict(
+            PendingChange change, @Nullable ChangeId conflictsWith, List<ChangeId> conflictCandidates) {
+        MatchingFailure failure = VerdictRules.findDecidingFailure(change);
+        if (failure == null) {
+            return null;
+        }
+        BuildId build = failure.build().getId();
+        String message =
+                "build " + build + " failed" + (failure.target() == null ? "" : " on target " + failure.target());
+        BuildCompletion completion =
+                Objects.requireNonNull(failure.build().getRecord().completion());
+        if (state.mainline.getMode() == QueueMode.GIT
+                && !completion.report().message().isEmpty()) {
+            message += ": " + completion.report().message();
+        }
+        return new Verdict.Failed(
+                FailureReason.BUILD_FAILED, message, build, failure.target(), conflictsWith, conflictCandidates);
+    }
+}
