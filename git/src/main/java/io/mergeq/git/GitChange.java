@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param squashedBases the elements of {@code baseCommits} that had landed at submission
  * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
  * @param submitter the user who submitted it; empty if unknown
- * @param subject precedes the messages of its commits, unless it is empty
+ * @param subject precedes the messages of its commits, or replaces them if it ends with a line feed; may be empty
  */
 public record GitChange(
         String branch,

@@ -1,6 +1,7 @@
 package io.mergeq.git;
 
 import com.google.common.base.Strings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param title the pull request's title at submission
  * @param headBranch the branch of the queue's repository that holds its commits; null for a fork
  * @param labelEventId identifies the addition of the label that requested this change
- * @param baseChangeId the change whose branch the pull request targeted; null if it targeted the mainline
+ * @param baseChangeId the change whose branch the pull request targeted when it was queued or approved; null if none
+ * @param headHistoryStart the time, on the host's clock, after which the head was only fast-forwarded; 0 if unknown
+ * @param stackedApprovers the users whose approvals, given against the branch of {@code baseChangeId}, were verified
  */
 public record PullRequestOrigin(
         long number,
@@ -17,7 +20,9 @@ public record PullRequestOrigin(
         String title,
         @Nullable String headBranch,
         String labelEventId,
-        @Nullable String baseChangeId) {
+        @Nullable String baseChangeId,
+        long headHistoryStart,
+        List<String> stackedApprovers) {
     public static PullRequestOrigin fromProto(GitChangeProto.PullRequestOrigin origin) {
         return new PullRequestOrigin(
                 origin.getNumber(),
@@ -25,7 +30,9 @@ public record PullRequestOrigin(
                 origin.getTitle(),
                 Strings.emptyToNull(origin.getHeadBranch()),
                 origin.getLabelEventId(),
-                Strings.emptyToNull(origin.getBaseChangeId()));
+                Strings.emptyToNull(origin.getBaseChangeId()),
+                origin.getHeadHistoryStart(),
+                List.copyOf(origin.getStackedApproversList()));
     }
 
     public GitChangeProto.PullRequestOrigin toProto() {
@@ -36,6 +43,8 @@ public record PullRequestOrigin(
                 .setHeadBranch(Strings.nullToEmpty(headBranch))
                 .setLabelEventId(labelEventId)
                 .setBaseChangeId(Strings.nullToEmpty(baseChangeId))
+                .setHeadHistoryStart(headHistoryStart)
+                .addAllStackedApprovers(stackedApprovers)
                 .build();
     }
 
@@ -43,7 +52,7 @@ public record PullRequestOrigin(
         return "refs/pull/" + number + "/head";
     }
 
-    /** Returns the first line of the landed commit's message. */
+    /** Returns the title of the change. */
     public String formatSubject() {
         return title.replaceAll("\\p{Cntrl}", " ").strip() + " (#" + number + ")";
     }

@@ -57,9 +57,10 @@ public record SquashedMessage(String author, String text) {
         if (commits.isEmpty()) {
             commits = readCommits(git, List.of("-1", change.commit()));
         }
-        List<String> messages = Stream.concat(
-                        Stream.of(change.subject()), commits.stream().map(SourceCommit::message))
-                .toList();
+        List<String> messages = change.subject().endsWith("\n")
+                ? List.of(change.subject())
+                : Stream.concat(Stream.of(change.subject()), commits.stream().map(SourceCommit::message))
+                        .toList();
         // Git reads trailers from the last paragraph only.
         Set<String> trailers = new LinkedHashSet<>();
         StringJoiner body = new StringJoiner("\n\n").setEmptyValue(change.branch());

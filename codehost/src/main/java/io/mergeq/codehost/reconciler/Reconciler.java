@@ -9,6 +9,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,9 @@ final class Reconciler {
                 pullRequest.title(),
                 pullRequest.headBranch(),
                 labelEvent.id(),
-                baseChangeId);
+                baseChangeId,
+                0,
+                List.of());
         Optional<String> refusal = unmetCondition.or(() -> {
             submissionLimiter.acquire();
             return queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user());

@@ -57,7 +57,12 @@ record AnalyzedBranch(
         List<String> ownCommits =
                 stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
         GitChange change = stack.change()
-                .withSubmission(diff == null ? "" : diff.computePathDigest(), request.submitter(), subject);
+                .withSubmission(
+                        diff == null ? "" : diff.computePathDigest(),
+                        request.submitter(),
+                        request.commitMessage() == null
+                                ? subject
+                                : request.commitMessage().strip() + "\n");
         return new AcceptedBranch(
                 spec, change, new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit(), origin));
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectedCommit the commit that {@code ref} must name, or null for any
  * @param pullRequest the pull request whose head is {@code ref}, or null. The code host keeps its commits, so it gets no pin
+ * @param commitMessage replaces the messages of the branch's commits, unless it is null
  */
 public record BranchRequest(
         ChangeId id,
@@ -18,21 +19,26 @@ public record BranchRequest(
         String submitter,
         boolean administrator,
         @Nullable String expectedCommit,
-        @Nullable PullRequestOrigin pullRequest) {
+        @Nullable PullRequestOrigin pullRequest,
+        @Nullable String commitMessage) {
     public BranchRequest {
         ref = BranchFetcher.normalizeRef(ref);
     }
 
     public BranchRequest(ChangeId id, String ref, String submitter, boolean administrator) {
-        this(id, ref, submitter, administrator, null, null);
+        this(id, ref, submitter, administrator, null, null, null);
     }
 
     public BranchRequest withExpectedCommit(@Nullable String commit) {
-        return new BranchRequest(id, ref, submitter, administrator, commit, pullRequest);
+        return new BranchRequest(id, ref, submitter, administrator, commit, pullRequest, commitMessage);
     }
 
     public BranchRequest withPullRequest(PullRequestOrigin origin, String commit) {
-        return new BranchRequest(id, ref, submitter, administrator, commit, origin);
+        return new BranchRequest(id, ref, submitter, administrator, commit, origin, commitMessage);
+    }
+
+    public BranchRequest withCommitMessage(String message) {
+        return new BranchRequest(id, ref, submitter, administrator, expectedCommit, pullRequest, message);
     }
 
     /** Hashes the name and not the commit, so that a retry is recognized after the ref is deleted. Digests are stored. */

@@ -77,7 +77,9 @@ class BranchSubmissionTest {
         String commit = remote.createBranch("a", Map.of("a", "1")).commit();
         remote.getRemoteGit().runCommand("update-ref", "refs/pull/7/head", commit);
         BranchRequest request = TestQueue.createRequest("a", "refs/pull/7/head")
-                .withPullRequest(new PullRequestOrigin(7, "https://example.com/7", "Add a", null, "1", null), commit);
+                .withPullRequest(
+                        new PullRequestOrigin(7, "https://example.com/7", "Add a", null, "1", null, 0, List.of()),
+                        commit);
 
         assertRejected(
                 queue.submitter.submitBranch(request.withExpectedCommit(remote.resolveRevision("main"))),
