@@ -72,7 +72,7 @@ public final class Converters {
 
     public static final class ShellCommand extends ParsingConverter<String> {
         ShellCommand() {
-            super(Values::parseCommand);
+            super(Values::parseScript);
         }
     }
 

@@ -34,7 +34,7 @@ public record BuildConfig(
     static BuildConfig read(YamlSection section) {
         return new BuildConfig(
                 section.requireRepositoryUrl("repository_url"),
-                section.requireValue("command", Values::parseCommand),
+                section.requireValue("command", Values::parseScript),
                 section.findValue("timeout", Values::parseDuration).orElse(DEFAULT_TIMEOUT),
                 SandboxConfig.readField(section),
                 section.findValue("max_reads_per_second", Values::parsePositiveInt));

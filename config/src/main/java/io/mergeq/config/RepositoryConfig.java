@@ -39,7 +39,7 @@ public record RepositoryConfig(
     static RepositoryConfig read(YamlSection section) {
         return new RepositoryConfig(
                 section.requireRepositoryUrl("url"),
-                section.findValue("target_command", Values::parseCommand),
+                section.findValue("target_command", Values::parseScript),
                 section.findValue("target_timeout", Values::parseDuration).orElse(DEFAULT_TARGET_TIMEOUT),
                 section.findSection("landing", LandingConfig::read).orElse(LandingConfig.DEFAULT),
                 section.findSection("code_host", CodeHostConfig::read),

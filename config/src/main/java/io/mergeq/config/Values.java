@@ -1,5 +1,6 @@
 package io.mergeq.config;
 
+import io.mergeq.config.shell.ShellScript;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -84,6 +85,12 @@ public final class Values {
         if (text.isBlank()) {
             throw new IllegalArgumentException("must not be blank");
         }
+        return text;
+    }
+
+    /** Parses a build or target command, which runs as a {@link ShellScript}. */
+    public static String parseScript(String text) {
+        ShellScript.createScript(parseCommand(text));
         return text;
     }
 

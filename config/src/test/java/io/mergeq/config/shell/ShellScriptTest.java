@@ -1,0 +1,164 @@
+package io.mergeq.config.shell;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.File;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ShellScriptTest {
+    /** Both write more than a pipe holds before they exit. */
+    private static final String FUNCTIONS =
+            "passing() { sh -c 'seq 100000'; }; failing() { sh -c 'seq 100000; exit 1'; }\n";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "false\ntrue",
+                "false; true",
+                "false | tee /dev/null",
+                "false | cat\ntrue",
+                "! yes | grep -q y\ntrue",
+                "false\r\ntrue\r\n",
+                "false && true\ntrue",
+                "! true\ntrue",
+                "true &&\nfalse && true\n\n# comment\ntrue",
+                "failing | head",
+                "failing |& head -1\ntrue",
+                "failing 2>&1 |\n  tee /dev/null | # comment\n  head -1",
+                "failing | grep -q 1",
+                "failing | grep -q 1 && true",
+                "yes | failing | head -1",
+                "failing | while read -r line; do break; done",
+                "echo a | grep a\nfailing | cat",
+                "passing | grep -q absent\ntrue",
+                "cat /nonexistent | head",
+                "false && true; true",
+                "false && test -d /\ntrue",
+                "false && echo 'exit now' | grep exit\ntrue",
+                "true && test -f /nonexistent && true\ntrue",
+                "test -d / && false && true\ntrue",
+                "false || false && true\ntrue",
+                "! true && true\ntrue",
+                "true && ! true\ntrue",
+                "(false; true) && true",
+                "if true; then\n  false && true\n  true\nfi",
+                "for x in 1 0; do (exit $x) && true; done",
+                "case a in a|b) ! true; true;; esac",
+                "check() { false && true; true; }\ncheck",
+                "cat <<END && true\na\nEND\nfalse && true\ntrue",
+                "value=$(failing | head -1)",
+                "value=`failing | head -1`",
+                "export value=$(false)\ntrue",
+                "echo \"$(false)\"",
+                "for name in $(failing | head -1); do true; done",
+                "test -z \"$(false)\"",
+                "while read -r line; do true; done < <(echo a; false)",
+                "if failing | grep -q 1; then exit 1; fi",
+                "false & job=$!\nwait $job",
+                "false & sleep 0.1; true & wait"
+            })
+    void failsIfAnyLineFails(String command) throws Exception {
+        assertThat(runCommand(command)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "false || true\ntrue",
+                "yes | head -n 1",
+                "echo a | grep b | cat",
+                "set +o pipefail; false | true",
+                "[ -f /nonexistent ] && exit 1\ntrue",
+                "echo a | grep -q b && false\ntrue",
+                "set +e\nfalse && true\ntest $? = 1",
+                "false && true \\\n|| true",
+                "if false && true\nthen false\nfi",
+                "read -r line <<END\na && b\nEND\ntest \"$line\" = 'a && b'",
+                "! false\n\n",
+                "yes | true",
+                "while true; do echo y; done | head -1",
+                "LC_ALL=C tr -dc a-z </dev/urandom | fold -w 8 | head -1",
+                "passing | head -1",
+                "passing | grep -q 1\ntrue",
+                "passing | sort | sed 1q",
+                "test \"$(passing | head -1)\" = 1 && test `yes | head -1` = y",
+                "if passing | grep -q 1; then true; else false; fi",
+                "if failing | head -1; then false; fi",
+                "set +e; failing | head -1; test \"${PIPESTATUS[*]}\" = '1 0'",
+                "cd / && value=1 && true\ntest $PWD$value = /1",
+                "command -v absent-program && false && false\ntrue",
+                "[[ a =~ ^(b|c)$ && a < b ]] && false\n((1 | 0 && 0)) && false\ntrue",
+                "test -d /absent || test -d /absent && false\ntrue",
+                "true || false && true\ntrue",
+                "cat <<-'A' <<B | grep -q 'x | y'\n\t' && (\n\tA\nx | y\nB\ntrue",
+                "test \"a | b && ! c\" = 'a | b && ! c' # don't | change",
+                "list=(a 'b )' $(echo c)); test ${#list[@]}${absent:-'|'}$((1|2)) = '3|3'",
+                "case b in\n(a) false;;\nb|c) true\nesac",
+                "function check { true; }; time check && true &>/dev/null",
+                "for ((i = 0; i < 2; i++)); do until true; do false; done; done",
+                "for name in $(echo a | grep b); do false; done",
+                "echo $(cat /nonexistent 2>/dev/null) $(</dev/null) $(false || true)",
+                "set +e; echo $(false)",
+                "(cd / && true) || exit 1; { false; true; } || true",
+                "false && false & true",
+                "set -u; wait; true &\n(wait); wait $!; wait",
+                "sleep 60 & kill $!; wait"
+            })
+    void passesIfFailureIsHandled(String command) throws Exception {
+        assertThat(runCommand(command)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(exit 75) | head", "(exit 75) && true\ntrue", "value=$(exit 75)"})
+    void keepsExitStatus(String command) throws Exception {
+        assertThat(runCommand(command)).isEqualTo(75);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '~', textBlock = """
+            ! make test | grep -q FAIL @ write the output to a file
+            make test | grep -q FAIL && exit 1 @ write the output to a file
+            for i in 1 2; do make test && break; done @ if COMMAND; then break; fi
+            { make a; make b; } || exit 1 @ join its commands with '&&'
+            f() { make a; make b; }; f || exit 1 @ join its commands with '&&'
+            make 'test @ the single quote is not closed
+            make | | cat @ expected a command
+            make; fi @ closes a block that is not open
+            """)
+    void refusesAmbiguousOrInvalidLine(String line, String expectedFix) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ShellScript.createScript("true\n" + line + "\ntrue"))
+                .withMessageContainingAll("line 2 of the command, '" + line + "'", expectedFix);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"make test &", "# make test", "if true; then", "echo \"a", "echo $(a", "cat <<END"})
+    void refusesIncompleteCommand(String command) {
+        assertThatIllegalArgumentException().isThrownBy(() -> ShellScript.createScript(command));
+    }
+
+    @Test
+    void keepsLineNumbers() throws Exception {
+        Process process = new ProcessBuilder(
+                        "bash", "--posix", "-c", ShellScript.createScript("true && true\n! false\necho $LINENO"))
+                .start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).isEqualTo("3\n");
+    }
+
+    private static int runCommand(String command) throws Exception {
+        return new ProcessBuilder("bash", "--posix", "-c", ShellScript.createScript(FUNCTIONS + command))
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .waitFor();
+    }
+}
