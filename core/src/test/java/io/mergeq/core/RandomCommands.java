@@ -61,7 +61,8 @@ final class RandomCommands {
     }
 
     private Command generateVersion2Command() {
-        return switch (random.nextInt(24)) {
+        return switch (random.nextInt(28)) {
+            case 24, 25, 26, 27 -> new Command.RequirePasses(chooseChange(), random.nextInt(1, 4));
             case 0 -> new Command.PauseLanding("reason", "admin", true);
             case 1, 2, 3, 4, 5, 6 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
             case 7, 8, 9, 10, 11, 12 -> new Command.FundBuild(chooseChange(), BuildKind.HEDGE, List.of());

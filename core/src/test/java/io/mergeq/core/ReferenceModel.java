@@ -46,6 +46,7 @@ final class ReferenceModel {
     private final Set<BuildId> chargedBuilds = new HashSet<>();
     private final Set<BuildId> runningBuilds = new HashSet<>();
     private final List<ChangeId> mainline = new ArrayList<>();
+    private final Map<ChangeId, Integer> requiredPassCounts = new HashMap<>();
     private final Set<BuildId> invalidatedBuilds = new HashSet<>();
     private final Set<String> quarantinedWorkers = new HashSet<>();
     private int budget;
@@ -71,6 +72,8 @@ final class ReferenceModel {
             specs.put(released.change(), specs.remove(released.change()));
         } else if (event instanceof AttributionEvent.FailuresDiscarded discarded) {
             invalidatedBuilds.addAll(discarded.builds());
+        } else if (event instanceof AttributionEvent.PassesRequired requirement) {
+            requiredPassCounts.put(requirement.change(), requirement.passCount());
         } else if (event instanceof AttributionEvent.WorkerQuarantined quarantined) {
             quarantinedWorkers.add(quarantined.workerName());
         } else if (event instanceof AttributionEvent.WorkerReinstated reinstated) {
@@ -302,6 +305,15 @@ final class ReferenceModel {
     }
 
     private boolean canLand(BuildId id) {
+        ChangeId head = builds.get(id).spec().head();
+        return isMatchingPass(id)
+                && reports.keySet().stream()
+                                .filter(other -> builds.get(other).spec().head().equals(head) && isMatchingPass(other))
+                                .count()
+                        >= requiredPassCounts.getOrDefault(head, 1);
+    }
+
+    private boolean isMatchingPass(BuildId id) {
         ModelBuild build = builds.get(id);
         return !finalStates.containsKey(build.spec().head())
                 && build.spec().kind() != BuildKind.MAINLINE_CHECK

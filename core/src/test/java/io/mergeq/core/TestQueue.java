@@ -17,7 +17,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalChange;
-import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
@@ -27,8 +26,7 @@ import java.util.List;
 
 /** Drives a state machine with string ids. Each command takes one second, and must succeed unless stated otherwise. */
 final class TestQueue {
-    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    private final QueueStateMachine machine = new QueueStateMachine(history);
+    final ReplicaPair replicas;
 
     /** Creates a queue with a budget of 1,000 and one worker that has as many slots. */
     TestQueue() {
@@ -38,7 +36,19 @@ final class TestQueue {
 
     /** Creates a queue without workers. */
     TestQueue(int budget) {
+        this(budget, RulesVersion.LATEST);
+    }
+
+    private TestQueue(int budget, int rulesVersion) {
+        replicas = new ReplicaPair(rulesVersion);
         applyCommand(new Command.InitializeQueue(budget));
+    }
+
+    /** Like {@link #TestQueue()}, under {@code rulesVersion}. */
+    static TestQueue createWithRules(int rulesVersion) {
+        TestQueue queue = new TestQueue(1_000, rulesVersion);
+        queue.openSession("worker", 1_000);
+        return queue;
     }
 
     static Command createSubmission(String id, String parent, String... targets) {
@@ -57,13 +67,13 @@ final class TestQueue {
     }
 
     List<QueueEvent> applyCommand(Command command) {
-        Transition transition = machine.applyCommand(getView().getTimeMs() + 1_000, command);
+        Transition transition = replicas.applyCommand(command);
         assertThat(transition.rejection()).isNull();
         return transition.events();
     }
 
     void assertRejected(Command command, Rejection.Reason expectedReason) {
-        assertThat(machine.applyCommand(0, command).rejection())
+        assertThat(replicas.applyCommand(0, command).rejection())
                 .isNotNull()
                 .extracting(Rejection::reason)
                 .isEqualTo(expectedReason);
@@ -131,11 +141,11 @@ final class TestQueue {
     }
 
     void advanceTime(long durationMs) {
-        machine.applyCommand(getView().getTimeMs() + durationMs, new Command.AdvanceTime());
+        replicas.applyCommand(getView().getTimeMs() + durationMs, new Command.AdvanceTime());
     }
 
     QueueView getView() {
-        return machine.getView();
+        return replicas.machine.getView();
     }
 
     SlotLedger getLedger() {
@@ -153,11 +163,11 @@ final class TestQueue {
     }
 
     BuildRequest createBuildRequest(BuildSpec build) {
-        return machine.createBuildRequest(getLedger().findChargedBuild(build.id()));
+        return replicas.machine.createBuildRequest(getLedger().findChargedBuild(build.id()));
     }
 
     Verdict findVerdict(String id) {
-        FinalChange change = history.findChange(new ChangeId(id));
+        FinalChange change = replicas.history.findChange(new ChangeId(id));
         return change == null ? null : change.outcome().verdict();
     }
 

@@ -224,7 +224,7 @@ public final class BuildManager {
     }
 
     private static void requirePlannedChange(PendingChange head) throws CommandRejectedException {
-        if (head.isFailureDeferred() && !head.resolved) {
+        if (head.isFailureDeferred()) {
             throw new CommandRejectedException(INVALID_PATH, "the failure of change " + head + " is being confirmed");
         }
     }

@@ -78,6 +78,14 @@ final class Conflicts {
         return dependents;
     }
 
+    /** Like {@link #listDependents}, without those that have never had a build. */
+    List<PendingChange> listBuiltDependents() {
+        List<PendingChange> dependents = collectDistinct(queue -> queue.getChangesBehind(change));
+        dependents.removeIf(dependent -> dependent.fundedBuildCount == 0);
+        dependents.sort(PendingChange.QUEUE_ORDER);
+        return dependents;
+    }
+
     private List<PendingChange> collectDistinct(Function<TargetQueue, List<PendingChange>> selector) {
         List<PendingChange> result = new ArrayList<>();
         for (TargetQueue queue : queues) {

@@ -2,6 +2,8 @@ package io.mergeq.core.queue;
 
 import io.mergeq.core.HeapSizes;
 import io.mergeq.core.Internal;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.ledger.Build;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 @Internal
 public final class DependencyGraph {
     public final OmissionIndex omissions = new OmissionIndex();
+
+    /** At least the changes with a failed build that counts. It is derived state, so no result may depend on its order. */
+    private final Set<PendingChange> failingChanges = new LinkedHashSet<>();
 
     private final TargetQueue allChanges = new TargetQueue("");
     private final TargetQueue wildcardChanges = new TargetQueue(ChangeSpec.ALL_TARGETS);
@@ -113,6 +119,7 @@ public final class DependencyGraph {
             return authorChanges.isEmpty() ? null : authorChanges;
         });
         omissions.removeChange(change);
+        failingChanges.remove(change);
         forEachContainingQueue(change, queue -> {
             queue.removeChange(change);
             if (queue.isEmpty() && !queue.getTarget().equals(ChangeSpec.ALL_TARGETS)) {
@@ -128,6 +135,18 @@ public final class DependencyGraph {
         change.graph = null;
         change.conflicts = new Conflicts(change, List.of());
         change.resolved = true;
+    }
+
+    void addFailingChange(PendingChange change) {
+        failingChanges.add(change);
+    }
+
+    /** Returns the failed builds of the dependents that include {@code change}, in no defined order. */
+    Stream<Build> streamFailedBuildsIncluding(PendingChange change) {
+        return failingChanges.stream()
+                .filter(head -> head.getRank() > change.getRank())
+                .flatMap(head -> head.conclusiveBuilds.stream())
+                .filter(build -> build.includesDependency(change) && BuildFailure.hasFailedCommand(build));
     }
 
     /** Moves {@code change} to the rank of {@code moveBarrier}, and returns the change that then follows it. */

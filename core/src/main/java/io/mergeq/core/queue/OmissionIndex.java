@@ -3,6 +3,7 @@ package io.mergeq.core.queue;
 import io.mergeq.core.Internal;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.CancelReason;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,10 +65,26 @@ public final class OmissionIndex {
     }
 
     /**
-     * Returns, in queue order, at least the dependents with a build that the landing of {@code change} contradicts on a
-     * new target. The caller must record those contradictions.
+     * Returns, in queue order, the dependents that the landing of {@code change} affects. The caller must record the
+     * contradictions. The index of a restored replica has other surplus entries, so only the builds decide the result.
      */
-    Collection<PendingChange> pollContradictedHeads(PendingChange change) {
+    List<PendingChange> pollAffectedHeads(PendingChange change) {
+        return pollCandidates(change).stream()
+                .filter(head -> isAffectedByLanding(head, change))
+                .toList();
+    }
+
+    /** Returns whether a path of {@code head} omits {@code dependency}, or a probe is still valid on a target that they share. */
+    private static boolean isAffectedByLanding(PendingChange head, PendingChange dependency) {
+        List<String> sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());
+        return head.getBuilds().stream()
+                .filter(build -> build.getRecord().cancelReason() != CancelReason.INVALIDATED)
+                .anyMatch(build -> build.getKind() == BuildKind.PROBE
+                        ? !sharedTargets.stream().allMatch(build.getRecord()::isContradictedOn)
+                        : !build.includesDependency(dependency));
+    }
+
+    private Collection<PendingChange> pollCandidates(PendingChange change) {
         Set<PendingChange> result = new TreeSet<>(PendingChange.QUEUE_ORDER);
         change.omittingDependents.stream()
                 .filter(head -> !head.resolved && head.getRank() > change.getRank())

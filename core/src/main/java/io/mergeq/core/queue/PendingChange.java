@@ -275,6 +275,9 @@ public final class PendingChange {
     @Internal
     public void addBuild(Build build) {
         getBuildList(build.getRecord()).add(build);
+        if (graph != null && build.getRecord().result() == BuildResult.FAILED) {
+            graph.addFailingChange(this);
+        }
         if (inconclusiveBuilds.size() > MAX_INCONCLUSIVE_BUILDS) {
             inconclusiveBuilds.remove(0);
         }

@@ -19,7 +19,6 @@ import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.QueueMode;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -116,6 +115,7 @@ public final class VerdictManager {
 
     public void resolveChange(PendingChange change, Verdict verdict) {
         holds.releaseForVerdict(change, verdict);
+        change.deferredFailure = null;
         int eventIndex = state.events.size();
         for (Build build : List.copyOf(change.runningBuilds)) {
             builds.requestCancel(build, CancelReason.HEAD_RESOLVED);
@@ -141,15 +141,15 @@ public final class VerdictManager {
 
     /** Refutes the builds that assumed the other outcome. A landing reads only the dependents that it can affect. */
     private void removeFromGraph(PendingChange change, boolean landed) {
-        Collection<PendingChange> contradictedHeads =
-                landed ? state.graph.omissions.pollContradictedHeads(change) : change.getDependents();
-        contradictedHeads.forEach(head -> builds.refuteBuilds(head, change, landed));
+        List<PendingChange> affectedHeads =
+                landed ? state.graph.omissions.pollAffectedHeads(change) : change.conflicts.listBuiltDependents();
+        affectedHeads.forEach(head -> builds.refuteBuilds(head, change, landed));
         if (!landed) {
             change.pendingChildren.forEach(this::scheduleOrphanFailure);
         }
         List<PendingChange> successors = state.graph.listSuccessors(change);
         state.graph.removeChange(change);
-        Stream.concat(contradictedHeads.stream(), successors.stream())
+        Stream.concat(affectedHeads.stream(), successors.stream())
                 .filter(VerdictRules::canHaveDueVerdict)
                 .forEach(this::scheduleEvaluation);
     }

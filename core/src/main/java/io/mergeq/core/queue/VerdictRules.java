@@ -107,7 +107,7 @@ public final class VerdictRules {
 
     /**
      * Returns the latest matching failure of {@code change} if a second failure confirms it: another failed build of
-     * this head, or a failed build of a dependent that included the change and does not blame only other targets.
+     * this head, or a failed build of a dependent that included the change and does not name only other targets.
      * A matching probe that passed overrides fewer than {@link #MAX_MATCHING_FAILURES} failures, unless one pass is not enough.
      * Returns null while the failure is deferred, because there is nothing left to propose.
      */
@@ -212,13 +212,12 @@ public final class VerdictRules {
                         && canShareCause(failure, build.getRecord().failedTargets()));
     }
 
-    /** Returns the failed builds whose tree holds {@code change}: its own, and those of its dependents. */
+    /** Returns the failed builds whose tree holds {@code change}: its own, and then its dependents' in no defined order. */
     @Internal
     public static Stream<Build> streamFailedBuildsWith(PendingChange change) {
-        Stream<Build> dependentBuilds = change.getDependents().stream()
-                .flatMap(dependent -> dependent.conclusiveBuilds.stream())
-                .filter(build -> build.includesDependency(change));
-        return Stream.concat(change.conclusiveBuilds.stream(), dependentBuilds).filter(BuildFailure::hasFailedCommand);
+        return Stream.concat(
+                change.conclusiveBuilds.stream().filter(BuildFailure::hasFailedCommand),
+                change.graph == null ? Stream.empty() : change.graph.streamFailedBuildsIncluding(change));
     }
 
     /** Returns whether a failed build that names {@code failedTargets} can have the same cause as {@code failure}. */
