@@ -62,6 +62,11 @@ public record Membership(Set<String> voterIds, Set<String> oldVoterIds, Set<Stri
         return isMajority(memberIds, voterIds) || isMajority(memberIds, oldVoterIds);
     }
 
+    /** Returns the number of disks that hold an entry when it commits. */
+    public int getQuorumSize() {
+        return voterIds.size() / 2 + 1;
+    }
+
     public Membership withVoter(String memberId) {
         return new Membership(Sets.union(voterIds, Set.of(memberId)), Sets.difference(learnerIds, Set.of(memberId)));
     }

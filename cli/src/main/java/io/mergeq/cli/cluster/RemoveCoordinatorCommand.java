@@ -34,6 +34,13 @@ final class RemoveCoordinatorCommand implements Callable<Integer> {
             CoordinatorEditor editor = new CoordinatorEditor(directory);
             MembershipDetail membership = editor.createClient().getMembership().removeCoordinator(name);
             editor.removeCoordinators(List.of(name));
+            if (membership.voters().size() < 3) {
+                output.getErrorWriter()
+                        .println(
+                                membership.voters().size() == 1
+                                        ? "warning: one coordinator remains. If its disk is lost, so is every request since the last backup."
+                                        : "warning: two voters remain. The queue stops whenever one of them fails.");
+            }
             output.printResult(
                     membership,
                     writer -> writer.printf(

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restarted node waits for every voter, so a voter that does not answer is demoted to a learner. It is promoted once it
  * has caught up. A majority of the voters always outnumbers any minority of the members, so that every commit survives the
- * loss of a minority of the disks: three members keep two voters, and five keep four.
+ * loss of a minority of the disks: three members keep two voters, and five keep four. No commit is ever on one disk alone, unless
+ * the cluster has only one member or is still adding its second.
  *
  * @param activeIds the leader, and the members that answer its Raft requests
  * @param removedIds the ids that can never be used again
@@ -57,11 +58,7 @@ record MembershipPolicy(Membership current, Set<String> activeIds, Set<String> r
         if (next.voterIds().isEmpty()) {
             throw new MembershipException(removedId + " is the only voter; add and start another coordinator first");
         }
-        if (!hasEnoughVoters(next)) {
-            throw new MembershipException(
-                    "too few of " + next.getMemberIds() + " would be voters; first start or remove "
-                            + Sets.intersection(current.learnerIds(), next.learnerIds()));
-        }
+        checkDurability(next);
         if (!next.hasQuorum(activeIds)) {
             throw new MembershipException("the voters " + next.voterIds() + " would have no majority, because "
                     + Sets.difference(next.voterIds(), activeIds) + " do not answer");
@@ -69,8 +66,28 @@ record MembershipPolicy(Membership current, Set<String> activeIds, Set<String> r
         return next;
     }
 
+    /** An operator's change may lower the quorum size only to that of a cluster in which every member votes. */
+    private void checkDurability(Membership next) {
+        int minQuorumSize = Math.min(
+                current.getQuorumSize(),
+                Membership.ofVoters(next.getMemberIds()).getQuorumSize());
+        if (next.getQuorumSize() >= minQuorumSize && survivesMinorityLoss(next)) {
+            return;
+        }
+        Set<String> learnerIds = Sets.intersection(current.learnerIds(), next.learnerIds());
+        throw new MembershipException(
+                "too few of " + next.getMemberIds() + " would be voters: a request would be acknowledged with only "
+                        + next.getQuorumSize() + " of their disks holding it; "
+                        + (learnerIds.isEmpty()
+                                ? "add and start the new coordinator before you remove the old one"
+                                : "first start or remove " + learnerIds));
+    }
+
     private static boolean hasEnoughVoters(Membership membership) {
-        int majorityCount = membership.voterIds().size() / 2 + 1;
-        return majorityCount > (membership.getMemberIds().size() - 1) / 2;
+        return membership.getQuorumSize() > 1 && survivesMinorityLoss(membership);
+    }
+
+    private static boolean survivesMinorityLoss(Membership membership) {
+        return membership.getQuorumSize() > (membership.getMemberIds().size() - 1) / 2;
     }
 }
