@@ -50,25 +50,4 @@ public record QueueSnapshot(
             List<BuildRecord> builds,
             @Nullable Long moveBarrier,
             List<ChangeId> landedReferrers) {}
-
-    /** Returns this state without the closed sessions, and with no future build id below {@code minBuildId}. */
-    public QueueSnapshot withNewEpoch(long minBuildId) {
-        return new QueueSnapshot(
-                rulesVersion,
-                initialized,
-                controls.withNewEpoch(minBuildId),
-                timeMs,
-                nextSequence,
-                Math.max(minBuildId, nextBuildId),
-                lastConclusiveResultAtMs,
-                budget,
-                finalCounts,
-                sessions,
-                List.of(),
-                drainedWorkers,
-                mainline,
-                attribution,
-                changes,
-                orphanedBuilds);
-    }
 }

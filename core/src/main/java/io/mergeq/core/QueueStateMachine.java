@@ -205,6 +205,11 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.StartEpoch start) throws CommandRejectedException {
+            sessions.startEpoch(start);
+        }
+
+        @Override
         public void visit(MainlineCommand mainline) throws CommandRejectedException {
             mainline.accept(landings);
         }

@@ -35,9 +35,12 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Returns the membership at the end of this node's log, or the configured one while that log is empty. */
     Membership getMembership();
 
-    /** Returns whether no entry has been proposed since a recovery that may have lost committed entries. */
-    default boolean mayHaveLostEntries() {
-        return false;
+    /**
+     * Returns a number that rises whenever an operator accepts that committed entries may be lost, or 0 if none has. It is
+     * stored outside the log, and every later leader knows it before its election.
+     */
+    default long getEpoch() {
+        return 0;
     }
 
     ReplicationStatus getStatus();

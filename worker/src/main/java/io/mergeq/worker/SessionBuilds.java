@@ -61,6 +61,10 @@ final class SessionBuilds {
     void reconcileBuilds(CoordinatorMessage.GrantLease grant) {
         releasedBuilds.mergeGrant(grant);
         uncommittedReports.keySet().removeIf(releasedBuilds::containsBuild);
+        // Only a session that was opened again after a recovery can run builds that hold no slot.
+        List.copyOf(runningBuilds.keySet()).stream()
+                .filter(releasedBuilds::containsBuild)
+                .forEach(this::cancelBuild);
         grant.cancellingBuilds().forEach(this::cancelBuild);
     }
 

@@ -27,6 +27,7 @@ class MembershipIT {
     @Test
     void coordinatorsAreReplacedRecoveredAndRemoved() throws IOException {
         new ClusterDirectory(root).writeLocalCluster(ClusterDefinition.createOnFreePorts(3, 4), 1);
+        new ClusterDirectory(root).writeTimings(RecoveryIT.TIMINGS);
         Path editedFile = root.resolve("coordinator-2/coordinator.yaml");
         Files.writeString(editedFile, "# An operator's comment\n" + Files.readString(editedFile));
         try (ProcessCluster cluster = ProcessCluster.start(root)) {

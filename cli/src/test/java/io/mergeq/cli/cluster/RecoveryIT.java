@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecoveryIT {
-    private static final Timings TIMINGS = new Timings(
+    static final Timings TIMINGS = new Timings(
             Timings.DEFAULT.electionTimeout(),
             Duration.ofSeconds(8),
             Duration.ofSeconds(1),
@@ -137,6 +137,31 @@ class RecoveryIT {
                         TIMINGS.leaseDuration().plus(TIMINGS.leaseMargin()).toMillis());
         assertThat(Long.parseLong(build.id().substring(1)))
                 .isGreaterThan(Long.parseLong(lastOldBuildId.substring(1)) + 1_000_000);
+    }
+
+    @Test
+    void recoveryFromAnEmptyDiskReusesNoIdAndWaitsForTheOldLeases() throws IOException {
+        submitChange(client, "lost", "x", 3600);
+        waitUntil("a running build", () -> !client.getChange("lost").builds().isEmpty());
+        List.of("coordinator-1", "coordinator-2", "coordinator-3").forEach(cluster::killNode);
+        FileUtils.deleteDirectory(cluster.getDataDirectory("coordinator-1").toFile());
+        NodeSpawner.spawnNode(LocalNode.load(NodeRole.COORDINATOR, root.resolve("coordinator-1")), NodeLifetime.OWNED);
+        waitUntil(
+                "a report of the possible loss",
+                () -> runMergeq("cluster", "recover", "coordinator-2", "coordinator-3", "--data-dir", root)
+                        .standardOutput()
+                        .contains("Running builds are cancelled"));
+
+        long confirmedAtMs = System.currentTimeMillis();
+        runMergeq("cluster", "recover", "coordinator-2", "coordinator-3", "--confirm", "--data-dir", root)
+                .assertSuccess();
+
+        assertChangeLands(client, "new");
+        BuildDetail build = client.getChange("new").builds().get(0);
+        assertThat(build.fundedAtMs() - confirmedAtMs)
+                .isGreaterThan(
+                        TIMINGS.leaseDuration().plus(TIMINGS.leaseMargin()).toMillis());
+        assertThat(Long.parseLong(build.id().substring(1))).isGreaterThan(1_000_000);
     }
 
     private String loadClusterId() {

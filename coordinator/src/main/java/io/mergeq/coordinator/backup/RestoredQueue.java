@@ -1,14 +1,10 @@
 package io.mergeq.coordinator.backup;
 
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.coordinator.control.EpochCommands;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.Build;
-import io.mergeq.core.ledger.BuildReport;
-import io.mergeq.core.ledger.BuildResult;
-import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,15 +36,15 @@ public final class RestoredQueue implements Closeable {
             store.loadSnapshot(snapshotDirectory);
             SlotLedger ledger = store.getView().getLedger();
             cancelledBuildCount = ledger.getChargedBuilds().size();
-            leaseMs = ledger.getSessions().stream()
-                    .mapToLong(WorkerSession::leaseMs)
-                    .reduce(configuredLeaseMs, Math::max);
-            // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
-            store.startEpoch(Math.max(nowMs, store.getView().getTimeMs()));
-            store.applyEntry(
-                    new CommandBatch(
-                            nowMs, createRestoreCommands(store.getView().getLedger(), leaseMs)),
-                    transition -> {});
+            leaseMs = EpochCommands.computeLeaseMs(ledger, configuredLeaseMs);
+            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(nowMs, ledger, leaseMs));
+            // The pause directly follows StartEpoch, because a finished build can land a change.
+            commands.add(
+                    1,
+                    new Command.PauseLanding(
+                            "restored from a backup; cancel again what was cancelled after the backup, then resume",
+                            "restore"));
+            store.applyEntry(new CommandBatch(nowMs, commands), transition -> {});
         } catch (RuntimeException e) {
             store.close();
             throw new IOException("cannot load " + archive + ": " + e.getMessage(), e);
@@ -90,27 +86,5 @@ public final class RestoredQueue implements Closeable {
     public void close() throws IOException {
         store.close();
         directory.close();
-    }
-
-    /**
-     * Opens the session that blocks funding first, because the state machine funds checks itself. Cancels the builds before it
-     * closes their sessions, because a lost build can count against its change.
-     */
-    private static List<Command> createRestoreCommands(SlotLedger ledger, long leaseMs) {
-        List<Command> commands = new ArrayList<>();
-        SessionId placeholder = SessionId.PREVIOUS_EPOCH;
-        commands.add(new Command.OpenSession(placeholder, placeholder.value(), 1, leaseMs));
-        commands.add(new Command.SetSessionSuspected(placeholder, true));
-        commands.add(new Command.PauseLanding(
-                "restored from a backup; cancel again what was cancelled after the backup, then resume", "restore"));
-        for (Build build : ledger.getChargedBuilds()) {
-            commands.add(new Command.PreemptBuild(build.getId()));
-            commands.add(new Command.FinishBuild(
-                    build.getId(), build.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));
-        }
-        ledger.getSessions().stream()
-                .filter(session -> !session.id().equals(placeholder))
-                .forEach(session -> commands.add(new Command.CloseSession(session.id())));
-        return commands;
     }
 }

@@ -8,6 +8,7 @@ import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.routing.CommandBatcher;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -27,6 +28,7 @@ final class LeaderTerm implements LeaderService {
     private final long term;
     private final EventLoop loop;
     private final ReplicatedLog<Proposal> log;
+    private final QueueView queue;
     private final QueueClock clock;
     private final ControlSettings settings;
     private final CommandBatcher commands;
@@ -36,6 +38,7 @@ final class LeaderTerm implements LeaderService {
     private final RulesUpgrader rulesUpgrader;
     private Runnable planningStopper = () -> {};
     private boolean queueInitialized;
+    private boolean epochProposed;
     private boolean stopped;
 
     LeaderTerm(
@@ -48,6 +51,7 @@ final class LeaderTerm implements LeaderService {
         this.term = term;
         this.loop = loop;
         this.log = log;
+        this.queue = replica.getStore().getView();
         this.clock = replica.getClock();
         this.settings = settings;
         this.commands = new CommandBatcher(loop, replica::getRulesVersion, this::proposeEntry);
@@ -58,17 +62,13 @@ final class LeaderTerm implements LeaderService {
                 loop,
                 clock,
                 settings,
-                replica.getStore().getView().getLedger(),
+                queue.getLedger(),
                 () -> log.confirmLeadership(term),
                 session -> replica.getSuspicionTimers().getSuspectedDurationMs(session, term),
                 commands);
     }
 
     void start() {
-        if (log.mayHaveLostEntries()) {
-            // Workers may run builds whose ids this leader will assign again.
-            leases.expireAllSessions();
-        }
         handleTick();
         planningStopper = planner.startPlanning(clock, this::executeRound);
     }
@@ -113,10 +113,35 @@ final class LeaderTerm implements LeaderService {
             throw new ServiceUnavailableException(
                     ServiceUnavailableException.Reason.UNAVAILABLE, "term " + term + " has ended");
         }
-        return leases.grantLeases(sessions);
+        return isEpochDue() ? refuseBeforeEpoch() : leases.grantLeases(sessions);
     }
 
     private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<Command> batch) {
+        return isEpochDue() ? refuseBeforeEpoch() : appendEntry(batch);
+    }
+
+    /** Returns whether entries may have been lost. Until the new epoch commits, the ledger does not describe the workers. */
+    private boolean isEpochDue() {
+        long epoch = log.getEpoch();
+        return epoch != 0 && epoch != queue.getControls().epoch();
+    }
+
+    private static <T> CompletableFuture<T> refuseBeforeEpoch() {
+        return CompletableFuture.failedFuture(new ServiceUnavailableException(
+                ServiceUnavailableException.Reason.UNAVAILABLE, "the leader is completing a recovery"));
+    }
+
+    private void proposeEpoch() {
+        if (!epochProposed) {
+            epochProposed = true;
+            loop.handleCompletion(
+                    appendEntry(EpochCommands.createCommands(log.getEpoch(), queue.getLedger(), settings.leaseMs())),
+                    rejections -> epochProposed = false,
+                    error -> epochProposed = false);
+        }
+    }
+
+    private CompletableFuture<List<Optional<Rejection>>> appendEntry(List<Command> batch) {
         Proposal proposal = new Proposal(new CompletableFuture<>());
         byte[] entry = CommandBatchCodec.encodeEntry(
                 new CommandBatch(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true));
@@ -126,6 +151,9 @@ final class LeaderTerm implements LeaderService {
     private void handleTick() {
         if (stopped) {
             return;
+        }
+        if (isEpochDue()) {
+            proposeEpoch();
         }
         rulesUpgrader.pollPeers();
         if (!queueInitialized) {

@@ -62,7 +62,8 @@ record MembershipRoutes(MembershipService members) {
         RecoveryRequest request = call.readBody(RecoveryRequest.class);
         boolean confirmed = Boolean.TRUE.equals(request.confirm());
         RecoveryPlan plan = members.recoverCluster(Set.copyOf(request.lost()), confirmed);
-        String possibleLoss = describePossibleLoss(plan);
+        String possibleLoss = describePossibleLoss(plan)
+                + " Running builds are cancelled, and new ones start when every earlier lease has ended.";
         if (confirmed) {
             LOG.warn("User {} declared {} lost. {}", call.getUserName(), request.lost(), possibleLoss);
         }
@@ -80,6 +81,6 @@ record MembershipRoutes(MembershipService members) {
                                 + Instant.ofEpochMilli(CommandBatchCodec.decodeEntry(entry.toByteArray())
                                         .timeMs()) + " or later,")
                         .orElse("")
-                + " is lost. Running builds are aborted and started again; stop the workers first if the budget must hold meanwhile.";
+                + " is lost.";
     }
 }

@@ -134,12 +134,6 @@ public final class LeaseManager {
         loop.handleCompletion(leadershipCheck.get(), unused -> leadershipConfirmed = true, error -> {});
     }
 
-    /** Proposes at once to close every session, without waiting for its lease. */
-    public void expireAllSessions() {
-        expiredSessions.addAll(renewalTicks.keySet());
-        closeExpiredSessions();
-    }
-
     private void checkSilentSessions() {
         for (Map.Entry<SessionId, Long> entry : renewalTicks.entrySet()) {
             SessionId id = entry.getKey();
@@ -156,10 +150,6 @@ public final class LeaseManager {
                 proposeCommand(id, new Command.SetSessionSuspected(id, true));
             }
         }
-        closeExpiredSessions();
-    }
-
-    private void closeExpiredSessions() {
         for (SessionId id : expiredSessions) {
             renewalTicks.remove(id);
             proposeCommand(id, createCloseCommand(id));

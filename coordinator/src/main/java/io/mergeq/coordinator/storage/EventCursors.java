@@ -7,9 +7,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Converts between event sequences and the cursors that clients see. A restore reuses the sequences of the events that it
- * discards, so each restore starts an epoch whose cursors are the sequence plus a new offset. A cursor of an earlier epoch
- * stays valid only if the restore kept its event.
+ * Converts between event sequences and the cursors that clients see. A recovery or restore reuses the sequences of the events that it
+ * discards, so each starts an epoch whose cursors are the sequence plus a new offset. A cursor of an earlier epoch
+ * stays valid only if its event was kept.
  */
 public final class EventCursors {
     static final EventCursors INITIAL = new EventCursors(new TreeMap<>(Map.of(0L, Long.MAX_VALUE)));
@@ -42,6 +42,19 @@ public final class EventCursors {
         NavigableMap<Long, Long> epochs = new TreeMap<>(lastSequencesByOffset);
         epochs.put(epochs.lastKey(), lastSequence);
         epochs.put(Math.max(timeMs * 1_000, toCursor(lastSequence) + 1), Long.MAX_VALUE);
+        return new EventCursors(epochs);
+    }
+
+    /** Discards the epochs that have no event up to {@code lastSequence}. A checkpoint can hold later ones than its snapshot. */
+    EventCursors truncateEpochs(long lastSequence) {
+        NavigableMap<Long, Long> epochs = new TreeMap<>();
+        for (Map.Entry<Long, Long> epoch : lastSequencesByOffset.entrySet()) {
+            boolean isLast = epoch.getValue() >= lastSequence;
+            epochs.put(epoch.getKey(), isLast ? Long.MAX_VALUE : epoch.getValue());
+            if (isLast) {
+                break;
+            }
+        }
         return new EventCursors(epochs);
     }
 

@@ -174,7 +174,9 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
             changes.truncateTable(position.finalChangeCount());
             events.truncateTable(position.eventCount());
             byte[] cursorsRow = store.findValue(EVENT_CURSORS_KEY);
-            eventCursors = cursorsRow == null ? EventCursors.INITIAL : EventCursors.decodeRow(cursorsRow);
+            eventCursors = cursorsRow == null
+                    ? EventCursors.INITIAL
+                    : EventCursors.decodeRow(cursorsRow).truncateEpochs(position.eventCount());
             buffer.resetPosition(position);
             open = true;
         }

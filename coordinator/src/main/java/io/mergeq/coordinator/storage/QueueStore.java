@@ -76,6 +76,10 @@ public final class QueueStore implements AutoCloseable {
             List<Transition> transitions = new ArrayList<>(entry.commands().size());
             for (Command command : entry.commands()) {
                 Transition transition = stateMachine.applyCommand(entry.timeMs(), command);
+                if (command instanceof Command.StartEpoch
+                        && !transition.events().isEmpty()) {
+                    history.startEpoch(transition.timeMs());
+                }
                 history.appendEvents(transition);
                 transitions.add(transition);
                 observer.accept(transition);
@@ -146,17 +150,6 @@ public final class QueueStore implements AutoCloseable {
             failure = exception;
             throw exception;
         }
-    }
-
-    /**
-     * Continues build ids, control versions and event cursors from {@code timeMs}, and forgets the closed sessions. The change
-     * is not in the log, so the store must not be a replica yet.
-     */
-    public void startEpoch(long timeMs) {
-        requireIntactState();
-        stateMachine =
-                QueueStateMachine.restoreSnapshot(stateMachine.createSnapshot().withNewEpoch(timeMs), history);
-        history.startEpoch(timeMs);
     }
 
     @Override

@@ -29,6 +29,7 @@ final class FakeConsensus {
     private final Set<String> isolatedNodeIds = new HashSet<>();
     private String leaderId;
     private long term;
+    private long epoch;
 
     /** While set, a quorum confirms the leader but commits nothing. */
     boolean failsProposals;
@@ -39,6 +40,7 @@ final class FakeConsensus {
 
     ReplicatedLog<Proposal> addNode(String nodeId, QueueReplica replica) {
         nodes.put(nodeId, new NodeLog(nodeId, replica));
+        nodes.get(nodeId).applyCommittedEntries();
         return nodes.get(nodeId);
     }
 
@@ -61,6 +63,16 @@ final class FakeConsensus {
                 .forEach(id -> nodes.get(id).replica.setLeaderTerm(null));
         isolatedNodeIds.clear();
         nodes.values().forEach(NodeLog::applyCommittedEntries);
+    }
+
+    /** Cuts off every node for good, and keeps only the first {@code entryCount} entries for the nodes that are added next. */
+    void recoverFromEntries(int entryCount) {
+        nodes.values().forEach(node -> node.replica.setLeaderTerm(null));
+        nodes.clear();
+        entries.subList(entryCount, entries.size()).clear();
+        entries.replaceAll(stored -> new StoredEntry("", stored.entry()));
+        leaderId = null;
+        epoch++;
     }
 
     int getEntryCount() {
@@ -114,6 +126,11 @@ final class FakeConsensus {
         }
 
         @Override
+        public long getEpoch() {
+            return epoch;
+        }
+
+        @Override
         public ReplicationStatus getStatus() {
             throw new UnsupportedOperationException();
         }
@@ -124,7 +141,8 @@ final class FakeConsensus {
         private CompletableFuture<Void> contactQuorum(BooleanSupplier isAccepted) {
             CompletableFuture<Void> result = new CompletableFuture<>();
             loop.scheduleTask(LATENCY_MS, () -> {
-                if (!isolatedNodeIds.contains(nodeId)
+                if (equals(nodes.get(nodeId))
+                        && !isolatedNodeIds.contains(nodeId)
                         && !isolatedNodeIds.contains(leaderId)
                         && isAccepted.getAsBoolean()) {
                     result.complete(null);

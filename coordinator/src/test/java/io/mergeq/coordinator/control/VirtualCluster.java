@@ -42,6 +42,7 @@ final class VirtualCluster {
     final FakeConsensus consensus = new FakeConsensus(loop);
     final Map<String, Controller> controllers = new HashMap<>();
     final Set<BuildId> startedBuilds = new HashSet<>();
+    final Set<BuildId> discardedBuilds = new HashSet<>();
     final Random random;
     final Map<String, QueueStore> stores = new HashMap<>();
 
@@ -52,8 +53,20 @@ final class VirtualCluster {
 
     VirtualCluster(long seed, BiFunction<String, PeerService, PeerService> peerDecorator) {
         random = new Random(seed);
+        startNodes(Instant.parse("2030-01-01T00:00:00Z"), peerDecorator);
+    }
+
+    /** Replaces every coordinator with one that has only the first {@code entryCount} entries. The workers keep running. */
+    void recoverFromEntries(int entryCount) {
+        discardedBuilds.addAll(startedBuilds);
+        consensus.recoverFromEntries(entryCount);
+        stores.clear();
+        startNodes(Instant.parse("2030-01-01T00:00:00Z").plusMillis(loop.getNowMs()), (peerId, service) -> service);
+    }
+
+    private void startNodes(Instant firstWallTime, BiFunction<String, PeerService, PeerService> peerDecorator) {
         for (String nodeId : NODE_IDS) {
-            Instant wallTime = Instant.parse("2030-01-01T00:00:00Z").minus(Duration.ofHours(stores.size()));
+            Instant wallTime = firstWallTime.minus(Duration.ofHours(stores.size()));
             stores.put(nodeId, QueueStore.createInMemory());
             QueueReplica replica = new QueueReplica(
                     loop, loop, Clock.fixed(wallTime, ZoneOffset.UTC), stores.get(nodeId), Policy.SINGLE_PATH);

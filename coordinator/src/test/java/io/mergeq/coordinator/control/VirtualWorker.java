@@ -97,9 +97,11 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
 
     @Override
     public void recordBuildStop(SessionId session, BuildId build, BuildReport report) {
-        assertThat(cluster.getLedger().findChargedBuild(build))
-                .as("slot of %s at its stop", build)
-                .isNotNull();
+        if (!cluster.discardedBuilds.contains(build)) {
+            assertThat(cluster.getLedger().findChargedBuild(build))
+                    .as("slot of %s at its stop", build)
+                    .isNotNull();
+        }
         runningBuilds.remove(build);
     }
 

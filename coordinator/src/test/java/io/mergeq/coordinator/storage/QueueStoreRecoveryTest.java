@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
 import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.StoredFormatException;
 import java.io.IOException;
@@ -51,6 +52,31 @@ class QueueStoreRecoveryTest {
                 assertThat(SampleLog.applyEntries(store, suffix)).isEqualTo(expectedTransitions);
                 assertThat(HistoryContent.readContent(store)).isEqualTo(expectedAtEnd);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replayOfAnEpochGivesTheSameCursors(StoreBackend backend) throws Exception {
+        List<CommandBatch> suffix = List.of(new CommandBatch(1_000_000, List.of(new Command.StartEpoch(7, 1_000))));
+        try (QueueStore store = backend.openStore(directory)) {
+            SampleLog.applyEntries(store, ENTRIES);
+            PreparedSnapshot snapshot = store.prepareSnapshot();
+            SampleLog.applyEntries(store, suffix);
+            long expectedCursor = store.getHistory().getEventCursors().toCursor(1);
+            snapshot.writeTo(directory.resolve("before"));
+            store.prepareSnapshot().writeTo(directory.resolve("after"));
+
+            store.loadSnapshot(directory.resolve("before"));
+            assertThat(store.getHistory().getEventCursors().toCursor(1))
+                    .isEqualTo(1)
+                    .isLessThan(expectedCursor);
+            SampleLog.applyEntries(store, suffix);
+            assertThat(store.getHistory().getEventCursors().toCursor(1)).isEqualTo(expectedCursor);
+
+            store.loadSnapshot(directory.resolve("after"));
+            assertThat(SampleLog.applyEntries(store, suffix).get(0).events()).isEmpty();
+            assertThat(store.getHistory().getEventCursors().toCursor(1)).isEqualTo(expectedCursor);
         }
     }
 

@@ -44,6 +44,18 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * Continues after a recovery or restore that may have lost entries: skips the build ids and control versions that those
+     * entries can have used, and opens {@link SessionId#PREVIOUS_EPOCH} with a lease of {@code leaseMs}. It has no effect
+     * if the queue is already in {@code epoch}. Every rules version accepts it, because the remaining log may be empty.
+     */
+    record StartEpoch(long epoch, long leaseMs) implements Command {
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Accepts a change. A retry with the same id and digest succeeds without effect. */
     record SubmitChange(Submission submission) implements Command {
         @Override

@@ -3,7 +3,7 @@ package io.mergeq.core.ledger;
 /** The identifier of one worker session. A restarted worker opens a new session. */
 public record SessionId(String value) {
     /**
-     * Stands for every session of the cluster whose backup was restored. No worker renews it, so it expires after one lease
+     * Stands for every session from before a recovery or restore. No worker renews it, so it expires after one lease
      * and its margin. Nothing is funded until then, because the builds of those sessions may still run.
      */
     public static final SessionId PREVIOUS_EPOCH = new SessionId("previous-epoch");

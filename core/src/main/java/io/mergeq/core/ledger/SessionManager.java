@@ -49,6 +49,22 @@ public final class SessionManager {
         }
     }
 
+    public void startEpoch(Command.StartEpoch command) throws CommandRejectedException {
+        if (state.controls.epoch() == command.epoch()) {
+            return;
+        }
+        // No cluster funds a build every millisecond on average, so no earlier epoch has reached this id.
+        state.nextBuildId = Math.max(state.nextBuildId, state.timeMs);
+        state.controls = state.controls.withNewEpoch(command.epoch(), state.timeMs);
+        SessionId placeholder = SessionId.PREVIOUS_EPOCH;
+        if (state.ledger.findSession(placeholder) != null) {
+            closeSession(new Command.CloseSession(placeholder));
+        }
+        state.closedSessions.remove(placeholder);
+        openSession(new Command.OpenSession(placeholder, placeholder.value(), 1, command.leaseMs()));
+        setSessionSuspected(placeholder, true);
+    }
+
     public void claimSession(Command.ClaimSession command) throws CommandRejectedException {
         WorkerSession session = requireSession(command.session());
         if (!session.isUnclaimed() && !command.claim().equals(session.claim())) {

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of the whole queue, and the latest control requests, against which a delayed or repeated one is recognized.
  *
+ * @param epoch identifies the latest recovery or restore, or is 0
  * @param version the number of requests ever applied
  * @param recentRequests the last of them, oldest first
  */
 public record ControlState(
+        long epoch,
         long version,
         List<Command.ApplyControl> recentRequests,
         @Nullable LandingPause landingPause,
@@ -22,7 +24,7 @@ public record ControlState(
     public static final int MAX_REQUEST_COUNT = 2_000;
 
     @Internal
-    public static final ControlState EMPTY = new ControlState(0, List.of(), null, MoveLimit.EMPTY);
+    public static final ControlState EMPTY = new ControlState(0, 0, List.of(), null, MoveLimit.EMPTY);
 
     public ControlState {
         recentRequests = List.copyOf(recentRequests);
@@ -31,6 +33,7 @@ public record ControlState(
     ControlState withRequest(Command.ApplyControl request) {
         int expiredCount = Math.max(0, recentRequests.size() + 1 - MAX_REQUEST_COUNT);
         return new ControlState(
+                epoch,
                 version + 1,
                 Stream.concat(recentRequests.stream().skip(expiredCount), Stream.of(request))
                         .toList(),
@@ -39,17 +42,17 @@ public record ControlState(
     }
 
     ControlState withLandingPause(@Nullable LandingPause pause) {
-        return new ControlState(version, recentRequests, pause, moveLimit);
+        return new ControlState(epoch, version, recentRequests, pause, moveLimit);
     }
 
     ControlState withMoveLimit(MoveLimit limit) {
-        return new ControlState(version, recentRequests, landingPause, limit);
+        return new ControlState(epoch, version, recentRequests, landingPause, limit);
     }
 
     /** Returns the same settings at a version of at least {@code minVersion}, at which every earlier request is stale. */
     @Internal
-    public ControlState withNewEpoch(long minVersion) {
-        return new ControlState(Math.max(minVersion, version + 1), List.of(), landingPause, moveLimit);
+    public ControlState withNewEpoch(long newEpoch, long minVersion) {
+        return new ControlState(newEpoch, Math.max(minVersion, version + 1), List.of(), landingPause, moveLimit);
     }
 
     /** Returns the requests applied since the version was {@code observedVersion}, or throws if some have expired. */

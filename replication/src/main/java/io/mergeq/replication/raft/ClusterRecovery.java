@@ -39,13 +39,20 @@ record ClusterRecovery(
                 "are not among the coordinators " + membership.getMemberIds());
         requireNone(
                 Sets.filter(lostIds, id -> id.equals(node.getMemberId()) || responses.containsKey(id)), "are running");
-        if (round.ownState().ready() || !round.getReadyIds().isEmpty()) {
+        boolean hasLeader = round.ownState().ready() || !round.getReadyIds().isEmpty();
+        if (hasLeader) {
             requireNone(newlyLostIds, "can be removed without a recovery, because the cluster has a leader");
         }
         requireNone(round.listUnansweredIds(survivorIds), "do not answer; start them, or declare them lost too");
         requireNone(
-                Maps.filterValues(responses, response -> !response.hasMembers()).keySet(), "must be upgraded first");
+                Maps.filterValues(responses, response -> !response.getSupportsEpochs())
+                        .keySet(),
+                "must be upgraded first");
         if (confirmed) {
+            if (!hasLeader) {
+                // Any survivor's disk may be an older copy, so even the loss of a minority can lose committed entries.
+                incarnations.raiseEpoch();
+            }
             List<String> unansweredIds =
                     poller.createRound(poller.declareLost(lostIds).responses()).listUnansweredIds(survivorIds);
             if (!unansweredIds.isEmpty()) {
@@ -67,10 +74,6 @@ record ClusterRecovery(
         if (round.findMostRecentPeerId().isPresent()) {
             copier.copyMostRecentLog(round);
             return;
-        }
-        if (membership.hasAnyMajority(round.lostIds())
-                && node.getEffectiveMembership().equals(membership)) {
-            reader.recordPossibleLoss();
         }
         if (node.overrideMembership(membership, Membership.ofVoters(survivorIds))) {
             LOG.warn("Continuing with the voters {}, because {} are lost", survivorIds, round.lostIds());

@@ -72,16 +72,31 @@ final class IncarnationTable {
         ownIncarnation = incarnation;
     }
 
-    /** Keeps the higher incarnation of each member, on disk. */
+    /** Keeps the higher epoch and the higher incarnation of each member, on disk. */
     void mergeEntries(Incarnations others) {
-        if (others.getEntriesMap().equals(getEntries().getEntriesMap())) {
+        if (others.equals(getEntries())) {
             return;
         }
         synchronized (this) {
             Map<String, Long> merged = new TreeMap<>(getEntries().getEntriesMap());
             others.getEntriesMap().forEach((memberId, incarnation) -> merged.merge(memberId, incarnation, Math::max));
-            table.replaceContent(Incarnations.newBuilder().putAllEntries(merged).build());
+            table.replaceContent(Incarnations.newBuilder()
+                    .putAllEntries(merged)
+                    .setEpoch(Math.max(getEpoch(), others.getEpoch()))
+                    .build());
         }
+    }
+
+    /** See {@link io.mergeq.replication.ReplicatedLog#getEpoch}. */
+    long getEpoch() {
+        return getEntries().getEpoch();
+    }
+
+    /** Uses the wall clock, so that the new epoch also differs from one that every remaining disk has lost. */
+    synchronized void raiseEpoch() {
+        mergeEntries(Incarnations.newBuilder()
+                .setEpoch(Math.max(getEpoch() + 1, System.currentTimeMillis()))
+                .build());
     }
 
     /** Fences every past and future process of {@code memberId}. */

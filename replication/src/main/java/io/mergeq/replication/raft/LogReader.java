@@ -26,8 +26,6 @@ final class LogReader {
     /** An open reader keeps its snapshot on disk. */
     private final List<SnapshotReader> snapshotReaders = new ArrayList<>();
 
-    private volatile long possibleLossIndex = -1;
-
     LogReader(RaftNode node, SnapshotScheduler scheduler) {
         this.node = node;
         this.scheduler = scheduler;
@@ -60,18 +58,6 @@ final class LogReader {
                 .filter(entry -> entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA)
                 .findFirst()
                 .map(entry -> ByteString.copyFrom(entry.sliceData())));
-    }
-
-    /** Records that committed entries may have followed the current end of the log. */
-    void recordPossibleLoss() {
-        possibleLossIndex = node.getLastLogIndex();
-    }
-
-    boolean endsAtPossibleLoss() {
-        return possibleLossIndex >= 0
-                && node.readLog(log -> LongStream.rangeClosed(possibleLossIndex + 1, log.getLastLogIndex())
-                        .mapToObj(log::getEntry)
-                        .allMatch(entry -> entry != null && entry.getType() != EnumOutter.EntryType.ENTRY_TYPE_DATA));
     }
 
     synchronized void closeIdleSnapshots() {

@@ -19,6 +19,7 @@ record PeerStateReporter(
                 .setMembers(MembershipCodec.encodeMessage(state.membership()))
                 .setAddresses(addresses.getEntries())
                 .setLeading(state.leading())
+                .setSupportsEpochs(true)
                 .setReady(state.ready())
                 .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())

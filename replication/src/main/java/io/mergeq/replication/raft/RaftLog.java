@@ -22,15 +22,20 @@ final class RaftLog<C> implements ManagedLog<C> {
 
     private final RaftNode node;
     private final ReadBarrier readBarrier;
-    private final LogReader reader;
+    private final IncarnationTable incarnations;
     private final MembershipService members;
     private final PeriodicTasks tasks;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
-    RaftLog(RaftNode node, ReadBarrier readBarrier, LogReader reader, MembershipService members, PeriodicTasks tasks) {
+    RaftLog(
+            RaftNode node,
+            ReadBarrier readBarrier,
+            IncarnationTable incarnations,
+            MembershipService members,
+            PeriodicTasks tasks) {
         this.node = node;
         this.readBarrier = readBarrier;
-        this.reader = reader;
+        this.incarnations = incarnations;
         this.members = members;
         this.tasks = tasks;
     }
@@ -92,8 +97,8 @@ final class RaftLog<C> implements ManagedLog<C> {
     }
 
     @Override
-    public boolean mayHaveLostEntries() {
-        return reader.endsAtPossibleLoss();
+    public long getEpoch() {
+        return incarnations.getEpoch();
     }
 
     @Override

@@ -55,11 +55,11 @@ public final class RaftLogFactory {
                 options,
                 configuredMembership,
                 term -> transport.getPeerIds().isEmpty() || gateFilter.allowsCandidacy(term));
-        recovery.prepareStorage(groupId, nodeOptions);
+        recovery.prepareStorage(groupId, nodeOptions, incarnations::raiseEpoch);
         SnapshotScrubber scrubber =
                 new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
 
-        SnapshotScheduler scheduler = new SnapshotScheduler(node, gate, options, adapter::getEntriesSinceSnapshot);
+        SnapshotScheduler scheduler = new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
         PeerPoller poller = new PeerPoller(node, transport, incarnations, addresses);
         LogReader reader = new LogReader(node, scheduler);
@@ -72,7 +72,7 @@ public final class RaftLogFactory {
         RaftLog<C> log = new RaftLog<>(
                 node,
                 readBarrier,
-                reader,
+                incarnations,
                 new RaftMembershipService(node, transport, addresses, members, clusterRecovery),
                 tasks);
         try {
@@ -102,7 +102,10 @@ public final class RaftLogFactory {
                         copier,
                         readBarrier,
                         recovery,
-                        adapter::reportReadiness));
+                        () -> {
+                            scheduler.recordEndOfReplay();
+                            adapter.reportReadiness();
+                        }));
         tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
         ReplicatorWatchdog watchdog = new ReplicatorWatchdog(node, scheduler);
         tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {

@@ -16,21 +16,24 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
     private static final int LONG_REPLAY_ENTRY_COUNT = 1_000;
 
     private final RaftNode node;
-    private final RestartGate gate;
     private final RaftLogOptions options;
     private final LongSupplier entriesSinceSnapshot;
     private volatile long downloadDeadlineMs = Long.MIN_VALUE;
     private long dueAtMs;
-    private boolean caughtUp;
+    private volatile boolean hadLongReplay;
 
-    SnapshotScheduler(RaftNode node, RestartGate gate, RaftLogOptions options, LongSupplier entriesSinceSnapshot) {
+    SnapshotScheduler(RaftNode node, RaftLogOptions options, LongSupplier entriesSinceSnapshot) {
         this.node = node;
-        this.gate = gate;
         this.options = options;
         this.entriesSinceSnapshot = entriesSinceSnapshot;
         // Nodes that start together then save their snapshots at different times.
         long intervalMs = options.snapshotInterval().toMillis();
         dueAtMs = Utils.monotonicMs() + ThreadLocalRandom.current().nextLong(intervalMs / 2, intervalMs);
+    }
+
+    /** Must precede the node's readiness, so that later entries do not count as replayed. */
+    void recordEndOfReplay() {
+        hadLongReplay = entriesSinceSnapshot.getAsLong() >= LONG_REPLAY_ENTRY_COUNT;
     }
 
     void recordDownloadRequest() {
@@ -44,11 +47,9 @@ final class SnapshotScheduler implements PeriodicTasks.Action {
     @Override
     public void run() {
         long nowMs = Utils.monotonicMs();
-        if (!caughtUp && gate.hasPassed()) {
-            caughtUp = true;
-            if (entriesSinceSnapshot.getAsLong() >= LONG_REPLAY_ENTRY_COUNT) {
-                dueAtMs = nowMs;
-            }
+        if (hadLongReplay) {
+            hadLongReplay = false;
+            dueAtMs = nowMs;
         }
         boolean due = nowMs >= dueAtMs || entriesSinceSnapshot.getAsLong() >= options.snapshotEntryCount();
         boolean postponed = isDownloadActive() && nowMs - dueAtMs < RaftSettings.SNAPSHOT_INSTALL_TIMEOUT.toMillis();

@@ -39,8 +39,8 @@ final class StorageRecovery {
         this.directory = directory;
     }
 
-    /** Leaves intact or empty storage, or throws. */
-    void prepareStorage(String groupId, NodeOptions options) throws IOException {
+    /** Leaves intact or empty storage, or throws. Calls {@code onLossAccepted} if an operator has deleted the marker file. */
+    void prepareStorage(String groupId, NodeOptions options, Runnable onLossAccepted) throws IOException {
         long freeBytes = Files.getFileStore(directory).getUsableSpace();
         if (freeBytes < MIN_FREE_BYTES) {
             throw new IOException("the disk of " + directory + " is full: " + freeBytes
@@ -65,6 +65,10 @@ final class StorageRecovery {
             lostPosition = marker.remaining() == MARKER_BYTES
                     ? new LogPosition(marker.getLong(), marker.getLong())
                     : UNKNOWN_POSITION;
+            RaftFiles.replaceFile(getIncompleteFile(), new byte[0]);
+        } else if (Files.exists(getIncompleteFile())) {
+            onLossAccepted.run();
+            Files.delete(getIncompleteFile());
         }
     }
 
@@ -83,6 +87,7 @@ final class StorageRecovery {
 
     void completeRecovery() throws IOException {
         if (isRecovering()) {
+            Files.deleteIfExists(getIncompleteFile());
             Files.deleteIfExists(getMarkerFile());
             lostPosition = null;
             LOG.info("Recovered from the peers; {} is no longer needed", getQuarantineDirectory());
@@ -142,6 +147,11 @@ final class StorageRecovery {
 
     private Path getQuarantineDirectory() {
         return directory.resolve("quarantine");
+    }
+
+    /** Exists as long as the marker file does, unless an operator deletes that one. */
+    private Path getIncompleteFile() {
+        return directory.resolve("incomplete");
     }
 
     private Path getFailureFile() {

@@ -54,6 +54,9 @@ class DamagedStorageTest extends ClusterFixture {
         String nodeId = startCluster(3).id();
         cluster.commitValues(2000);
         cluster.stopAllNodes();
+        assertThat(cluster.getSnapshotIndex(nodeId))
+                .as("a snapshot would also hold the entries")
+                .isZero();
         damageFile(nodeId, ".log");
         assertThat(cluster.startNode(nodeId).log().getStatus().lastLogIndex()).isLessThan(2000);
         cluster.startAllNodes();
@@ -72,6 +75,8 @@ class DamagedStorageTest extends ClusterFixture {
         assertThat(cluster.getDirectory(nodeId).resolve("quarantine"))
                 .isDirectoryRecursivelyContaining("glob:**/" + fileName);
         assertThat(cluster.getDirectory(nodeId).resolve("recovering")).doesNotExist();
+        cluster.stopNode(nodeId);
+        assertThat(cluster.startNode(nodeId).log().getEpoch()).isZero();
     }
 
     @ParameterizedTest
@@ -120,6 +125,7 @@ class DamagedStorageTest extends ClusterFixture {
         }
         cluster.startAllNodes();
         cluster.assertConsistent();
+        assertThat(cluster.waitForLeader().log().getEpoch()).isPositive();
     }
 
     @ParameterizedTest

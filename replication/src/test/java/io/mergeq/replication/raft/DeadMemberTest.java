@@ -106,6 +106,26 @@ class DeadMemberTest extends ClusterFixture {
     }
 
     @Test
+    void voterIsNotRemovedBesideADemotedMember() throws IOException {
+        String demotedId = startCluster(3, 50, DEMOTION_TIMEOUT).id();
+        stopUntilDemoted(demotedId);
+        TestNode leader = cluster.waitForLeader();
+        String followerId = cluster.listOtherIds(demotedId).stream()
+                .filter(id -> !id.equals(leader.id()))
+                .findFirst()
+                .orElseThrow();
+
+        assertThatThrownBy(() -> leader.members().changeMembers(null, followerId))
+                .hasMessageContaining("first start or remove [" + demotedId + "]");
+
+        cluster.commitValues(100);
+        cluster.stopNode(leader.id());
+        cluster.eraseDisk(leader.id());
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    @Test
     void recoversFromAPowerCutAfterWhichOneNodeIsLost() throws IOException {
         String lostId = startCluster(3).id();
         List<String> survivorIds = cluster.listOtherIds(lostId);
@@ -122,7 +142,15 @@ class DeadMemberTest extends ClusterFixture {
                 .hasMessageContaining("are running");
         assertThat(cluster.getNode(survivorIds.get(0)).log().getStatus().awaitedPeerIds())
                 .contains(lostId);
+        assertThat(cluster.getNode(survivorIds.get(0)).log().getEpoch()).isZero();
         recoverCluster(members, Set.of(lostId), true);
+        cluster.waitUntilReady();
+        long epoch = cluster.waitForLeader().log().getEpoch();
+        assertThat(epoch).isPositive();
+        recoverCluster(members, Set.of(lostId), true);
+        assertThat(cluster.getNode(survivorIds.get(0)).log().getEpoch())
+                .as("after a repeated command")
+                .isEqualTo(epoch);
 
         cluster.assertConsistent();
         waitUntil(() -> members.getMembership().equals(Membership.ofVoters(survivorIds)));
@@ -160,7 +188,7 @@ class DeadMemberTest extends ClusterFixture {
         assertThat(plan.lastEntry()).contains(ByteString.copyFromUtf8(Iterables.getLast(values)));
         cluster.assertConsistent();
         cluster.stopNode(survivor.id());
-        cluster.startNode(survivor.id());
+        assertThat(cluster.startNode(survivor.id()).log().getEpoch()).isPositive();
         cluster.assertConsistent();
     }
 

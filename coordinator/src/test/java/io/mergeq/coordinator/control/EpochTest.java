@@ -1,0 +1,102 @@
+package io.mergeq.coordinator.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery loses the entries that funded running builds. {@link VirtualWorker} checks that no build id starts twice. */
+class EpochTest {
+    private static final int NEW_BUILD_DURATION_S = 200;
+
+    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final VirtualWorker worker = cluster.addWorker("worker", VirtualCluster.BUDGET);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changesLandOnlyFromTheirOwnBuilds(boolean losesEveryEntry) {
+        int entryCount = startBuildsToLose();
+
+        cluster.recoverFromEntries(losesEveryEntry ? 0 : entryCount);
+        submitChanges("new", NEW_BUILD_DURATION_S);
+        cluster.loop.advanceTime(NEW_BUILD_DURATION_S * 1_000L);
+        assertThat(cluster.getLandedCount()).isZero();
+        cluster.loop.advanceTime(70_000);
+
+        assertThat(cluster.getLandedCount()).isEqualTo(VirtualCluster.BUDGET);
+        assertThat(cluster.getLedger().getChargedBuilds()).isEmpty();
+        assertThat(cluster.getLedger().getSessions()).map(WorkerSession::id).containsExactly(new SessionId("worker/2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void budgetHoldsWhileAnUnreachableWorkerRunsLostBuilds(int recoveryCount) {
+        int entryCount = startBuildsToLose();
+        worker.lossProbability = 1;
+        for (int index = 0; index < recoveryCount; index++) {
+            cluster.recoverFromEntries(index == 0 ? entryCount : cluster.consensus.getEntryCount());
+            cluster.loop.advanceTime(1_000);
+        }
+        VirtualWorker other = cluster.addWorker("other", VirtualCluster.BUDGET);
+        submitChanges("new", NEW_BUILD_DURATION_S);
+
+        for (int elapsedS = 0; elapsedS < 70; elapsedS++) {
+            cluster.loop.advanceTime(1_000);
+            assertThat(worker.runningBuilds.size() + other.runningBuilds.size())
+                    .isLessThanOrEqualTo(VirtualCluster.BUDGET);
+        }
+        assertThat(other.runningBuilds).hasSize(VirtualCluster.BUDGET);
+    }
+
+    @Test
+    void epochSurvivesAFailedFirstTermAndStartsOnlyOnce() {
+        startBuildsToLose();
+        cluster.consensus.failsProposals = true;
+        cluster.recoverFromEntries(cluster.consensus.getEntryCount());
+        cluster.loop.advanceTime(1_000);
+        cluster.consensus.failsProposals = false;
+
+        cluster.consensus.electLeader("b");
+        cluster.loop.advanceTime(70_000);
+        cluster.consensus.electLeader("c");
+        cluster.loop.advanceTime(200_000);
+
+        assertThat(cluster.getFinalBuilds("old-0"))
+                .map(build -> build.completion().report().result())
+                .isEqualTo(List.of(BuildResult.CANCELLED, BuildResult.PASSED));
+    }
+
+    @Test
+    void sessionThatADelayedHeartbeatOpensAgainStopsItsLostBuilds() {
+        startBuildsToLose();
+        cluster.recoverFromEntries(0);
+        cluster.loop.advanceTime(100);
+
+        cluster.controllers.get("a").getWorkerGateway().receiveMessage(message -> {}, worker.sentMessages.get(0));
+        cluster.loop.advanceTime(10_000);
+
+        assertThat(cluster.getLedger().findSession(new SessionId("worker/1"))).isNotNull();
+        assertThat(worker.runningBuilds).isEmpty();
+    }
+
+    /** Returns the number of entries that precede the builds, and follow the opening of their session. */
+    private int startBuildsToLose() {
+        cluster.loop.advanceTime(1_000);
+        int entryCount = cluster.consensus.getEntryCount();
+        submitChanges("old", 100);
+        assertThat(worker.runningBuilds).hasSize(VirtualCluster.BUDGET);
+        return entryCount;
+    }
+
+    private void submitChanges(String idPrefix, double durationS) {
+        IntStream.range(0, VirtualCluster.BUDGET)
+                .mapToObj(index -> idPrefix + "-" + index)
+                .forEach(id -> cluster.submitChange(id, "//" + id, durationS));
+    }
+}
