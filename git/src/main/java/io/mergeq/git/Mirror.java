@@ -241,6 +241,14 @@ public final class Mirror {
         return result.exitStatus() == 0;
     }
 
+    /** Returns whether {@code commit} is on the default branch, as last fetched or pushed. */
+    public boolean isOnMainline(String commit) throws GitException {
+        return uncheckedGit
+                        .runUnchecked("", List.of("merge-base", "--is-ancestor", commit, MAINLINE_REF))
+                        .exitStatus()
+                == 0;
+    }
+
     String readTreeId(String commit) throws GitException {
         return getGit().runCommand("rev-parse", "--verify", commit + "^{tree}").getFirstLine();
     }

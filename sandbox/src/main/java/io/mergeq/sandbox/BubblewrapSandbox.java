@@ -12,17 +12,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs commands with bwrap(1), in their own user, mount, process and IPC namespaces and without capabilities. They share
- * the node's network. Their home directory is the node's cache directory.
+ * the node's network. Their home directory is a {@link CacheLayer}.
  */
 final class BubblewrapSandbox implements Sandbox {
     private static final Logger LOGGER = LoggerFactory.getLogger(BubblewrapSandbox.class);
@@ -95,7 +95,7 @@ final class BubblewrapSandbox implements Sandbox {
     }
 
     static BubblewrapSandbox open(SandboxConfig config, Path dataDirectory, Map<String, String> nodeVariables)
-            throws IOException {
+            throws IOException, InterruptedException {
         Stream.concat(config.readablePaths().stream(), config.writablePaths().stream())
                 .filter(Files::notExists)
                 .forEach(path -> LOGGER.warn("The sandbox omits {} while it does not exist", path));
@@ -106,7 +106,8 @@ final class BubblewrapSandbox implements Sandbox {
     }
 
     @Override
-    public List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths) throws IOException {
+    public List<String> createCommandPrefix(
+            List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home) throws IOException {
         MountTable table = new MountTable();
         for (Path path : Iterables.concat(
                 Toolchain.listDirectories(environment, nodeHome), Lists.transform(SYSTEM_PATHS, Path::of))) {
@@ -119,21 +120,27 @@ final class BubblewrapSandbox implements Sandbox {
         for (Path path : Iterables.concat(config.readablePaths(), readablePaths)) {
             table.addMount(path, Mount.READABLE);
         }
-        // An operator may have deleted the cache, and an earlier command may have changed its mode.
+        // An operator may have deleted the mount point.
         PrivateFiles.createDirectories(cacheDirectory);
-        Files.setPosixFilePermissions(cacheDirectory, PosixFilePermissions.fromString("rwx------"));
-        for (Path path : Iterables.concat(config.writablePaths(), writablePaths, List.of(cacheDirectory))) {
+        table.addMount(cacheDirectory, home.isPresent() ? Mount.WRITABLE : Mount.TEMPORARY);
+        for (Path path : Iterables.concat(config.writablePaths(), writablePaths)) {
             table.addMount(path, Mount.WRITABLE);
         }
         hideCredentials(table);
 
-        List<String> prefix = new ArrayList<>(
-                List.of("bwrap", "--uid", Integer.toString(userId), "--gid", Integer.toString(groupId)));
+        List<String> prefix = new ArrayList<>();
+        home.ifPresent(layer -> prefix.addAll(layer.createMountPrefix(cacheDirectory)));
+        prefix.addAll(List.of("bwrap", "--uid", Integer.toString(userId), "--gid", Integer.toString(groupId)));
         prefix.addAll(ISOLATION_OPTIONS);
         prefix.addAll(table.toArguments());
         prefix.addAll(List.of("--ro-bind", accountFile.toString(), "/etc/passwd"));
         prefix.addAll(List.of("/bin/sh", "-c", FIRST_PROCESS_SCRIPT, "sh"));
         return prefix;
+    }
+
+    @Override
+    public SecretMask getSecretMask() {
+        return new SecretMask(config.variables(), environment);
     }
 
     @Override
@@ -168,24 +175,35 @@ final class BubblewrapSandbox implements Sandbox {
         Files.write(accountFile, Files.readAllBytes(Path.of("/etc/passwd")), StandardOpenOption.APPEND);
     }
 
-    private void requireAvailability() throws IOException {
-        List<String> command = new ArrayList<>(createCommandPrefix(List.of(), List.of()));
-        command.add("true");
-        String problem;
-        try {
-            Process process =
-                    new ProcessBuilder(command).redirectErrorStream(true).start();
-            problem = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-            if (process.onExit().join().exitValue() == 0) {
-                return;
-            }
-        } catch (IOException e) {
-            problem = "bwrap is not on PATH";
+    private void requireAvailability() throws IOException, InterruptedException {
+        Optional<String> problem = findProblem(Optional.empty());
+        String remedy = "Install the package bubblewrap on Linux, and allow this account to create user namespaces.";
+        if (problem.isEmpty()) {
+            LayeredCache cache = new LayeredCache(dataDirectory, "sandbox-check");
+            problem = findProblem(Optional.of(cache.startLayer(origin -> false, origin -> false, List.of())));
+            cache.deleteFiles();
+            remedy =
+                    "Its cache is an overlay file system, which needs Linux 5.11, unshare(1) with the right to create user"
+                            + " namespaces, and a data directory on a local file system such as ext4 or XFS.";
         }
-        throw new ConfigException("no sandbox is available for submitted code (" + problem
-                + "). Install the package bubblewrap on Linux, and allow this account to create user namespaces."
-                + " To let submitted code read the cluster's credentials instead, create the cluster with '--sandbox none',"
-                + " or set 'sandbox: {type: none}' in the node's 'build' or 'repository' section");
+        if (problem.isPresent()) {
+            throw new ConfigException("no sandbox is available for submitted code (" + problem.get() + "). " + remedy
+                    + " To let submitted code read the cluster's credentials instead, create the cluster with '--sandbox none',"
+                    + " or set 'sandbox: {type: none}' in the node's 'build' or 'repository' section");
+        }
+    }
+
+    private Optional<String> findProblem(Optional<CacheLayer> home) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(createCommandPrefix(List.of(), List.of(), home));
+        command.addAll(List.of("/bin/sh", "-c", ": >\"$0/file\"", cacheDirectory.toString()));
+        Process process;
+        try {
+            process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        } catch (IOException e) {
+            return Optional.of(command.get(0) + " is not on PATH");
+        }
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+        return process.waitFor() == 0 ? Optional.empty() : Optional.of(output);
     }
 
     private static int readOwnerId(Path path, String attribute) throws IOException {

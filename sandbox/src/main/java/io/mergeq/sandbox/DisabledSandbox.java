@@ -4,12 +4,19 @@ import io.mergeq.config.SandboxConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Runs commands with all the access of the node's account. It only filters their environment. */
 record DisabledSandbox(SandboxConfig config) implements Sandbox {
     @Override
-    public List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths) {
+    public List<String> createCommandPrefix(
+            List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home) {
         return List.of();
+    }
+
+    @Override
+    public SecretMask getSecretMask() {
+        return new SecretMask(config.variables(), getEnvironment());
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -23,22 +24,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shell command whose runs share one sandbox, so that a server that it starts, such as Bazel's, keeps its caches in
- * memory. The sandbox ends after a timeout and with this process. Not thread-safe.
+ * A shell command whose runs share one sandbox until {@link #stopSandbox}, so that a server that it starts, such as
+ * Bazel's, keeps its caches in memory. The sandbox also ends after a timeout and with this process. What it wrote to its
+ * home directory is discarded unless {@link #saveCache} ends it. Not thread-safe.
  */
 public final class RepeatedCommand {
     private static final int MAX_ERROR_BYTES = 1_000;
     private static final int NUMBER_WIDTH = 9;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
     /**
      * Runs {@code $1} once for each line of input, and prints its exit status, then the size and content of its output and
-     * errors. The node thus opens no file that the command can replace. Directories stay writable for the next checkout.
+     * errors. The node thus opens no file that the command can replace.
      */
     private static final String LOOP_SCRIPT = """
             while read -r _ && files=$(mktemp -d); do
               bash --posix -c "$1" </dev/null >"$files/output" 2>"$files/errors"
               printf %9d $?
-              find "$PWD" -type d ! -perm -700 -exec chmod u+rwx {} ';'
               head -c "$2" "$files/output" >"$files/1"
               tail -c "$3" "$files/errors" >"$files/2"
               for file in "$files/1" "$files/2"; do printf %9d $(wc -c <"$file"); cat "$file"; done
@@ -58,10 +60,12 @@ public final class RepeatedCommand {
                     .build());
 
     private final Sandbox sandbox;
+    private final LayeredCache cache;
     private final Path directory;
     private final String command;
     private final int maxOutputBytes;
     private @Nullable Process shell;
+    private @Nullable CacheLayer layer;
     private @Nullable Object directoryKey;
 
     /**
@@ -74,8 +78,9 @@ public final class RepeatedCommand {
     public record Result(int exitStatus, String output, int outputBytes, String errorTail) {}
 
     /** Creates a command that runs in {@code directory}, and whose output is cut after {@code maxOutputBytes}. */
-    public RepeatedCommand(Sandbox sandbox, Path directory, String command, int maxOutputBytes) {
+    public RepeatedCommand(Sandbox sandbox, LayeredCache cache, Path directory, String command, int maxOutputBytes) {
         this.sandbox = sandbox;
+        this.cache = cache;
         this.directory = directory;
         this.command = command;
         this.maxOutputBytes = maxOutputBytes;
@@ -93,17 +98,47 @@ public final class RepeatedCommand {
             throw new IOException("the command's shell gave no result: " + e.getCause(), e);
         } finally {
             if (!completed) {
-                killShell();
+                stopSandbox();
             }
         }
     }
 
-    private Process getShell() throws IOException, ExecutionException {
+    /** Ends the sandbox, and lets later runs read what it wrote. It must have run only landed code. */
+    public void saveCache() throws IOException {
+        CacheLayer savedLayer = layer;
+        stopSandbox();
+        if (savedLayer != null) {
+            cache.retainLayer(savedLayer, List.of());
+        }
+    }
+
+    /** Kills the sandbox's processes, and waits for them to end. */
+    public void stopSandbox() {
+        if (shell != null) {
+            List<ProcessHandle> processes = Stream.concat(Stream.of(shell.toHandle()), shell.descendants())
+                    .toList();
+            processes.forEach(ProcessHandle::destroyForcibly);
+            long deadlineNs = System.nanoTime() + STOP_TIMEOUT.toNanos();
+            // A zombie counts as alive, but has no command.
+            while (processes.stream()
+                            .anyMatch(process -> process.info().command().isPresent())
+                    && System.nanoTime() - deadlineNs < 0) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+            }
+            shell.destroyForcibly();
+        }
+        shell = null;
+        layer = null;
+    }
+
+    private Process getShell() throws IOException, InterruptedException, ExecutionException {
         Object currentKey =
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
         if (shell == null || !shell.isAlive() || !Objects.equals(currentKey, directoryKey)) {
-            killShell();
-            List<String> commandLine = new ArrayList<>(sandbox.createCommandPrefix(List.of(), List.of(directory)));
+            stopSandbox();
+            layer = cache.startLayer(origin -> true, origin -> false, List.of());
+            List<String> commandLine =
+                    new ArrayList<>(sandbox.createCommandPrefix(List.of(), List.of(directory), Optional.of(layer)));
             commandLine.addAll(List.of(
                     "sh",
                     "-c",
@@ -111,7 +146,7 @@ public final class RepeatedCommand {
                     "sh",
                     command,
                     Integer.toString(maxOutputBytes),
-                    Integer.toString(MAX_ERROR_BYTES)));
+                    Integer.toString(getRawErrorBytes())));
             ProcessBuilder builder = new ProcessBuilder(commandLine)
                     .directory(directory.toFile())
                     .redirectError(ProcessBuilder.Redirect.DISCARD);
@@ -134,7 +169,17 @@ public final class RepeatedCommand {
                 exitStatus,
                 new String(output, UTF_8),
                 output.length,
-                new String(readField(input, MAX_ERROR_BYTES), UTF_8).strip());
+                formatErrorTail(readField(input, getRawErrorBytes())));
+    }
+
+    private int getRawErrorBytes() {
+        return MAX_ERROR_BYTES + sandbox.getSecretMask().getMaxSecretBytes();
+    }
+
+    private String formatErrorTail(byte[] errors) {
+        return sandbox.getSecretMask()
+                .maskTail(errors, errors.length == getRawErrorBytes())
+                .strip();
     }
 
     private static byte[] readField(DataInputStream input, int maxBytes) throws IOException {
@@ -147,14 +192,5 @@ public final class RepeatedCommand {
         byte[] digits = new byte[NUMBER_WIDTH];
         input.readFully(digits);
         return Integer.parseInt(new String(digits, UTF_8).strip());
-    }
-
-    private void killShell() {
-        if (shell != null) {
-            Stream.concat(Stream.of(shell.toHandle()), shell.descendants())
-                    .toList()
-                    .forEach(ProcessHandle::destroyForcibly);
-            shell = null;
-        }
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Supplies the command line and the environment that confine a command. Implementations are thread-safe. */
 public interface Sandbox {
@@ -20,6 +21,9 @@ public interface Sandbox {
                 case BUBBLEWRAP -> BubblewrapSandbox.open(config, dataDirectory, System.getenv());
                 case NONE -> new DisabledSandbox(config);
             };
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConfigException("interrupted while checking the sandbox in " + dataDirectory, e);
         } catch (IOException e) {
             throw new ConfigException("cannot prepare the sandbox in " + dataDirectory + ": " + e, e);
         }
@@ -31,8 +35,14 @@ public interface Sandbox {
      *
      * <p>If the result is not empty, the process that it starts is a supervisor. It exits with the command's status, and
      * every process in the sandbox is killed when it ends, or when the thread that started it ends.
+     *
+     * @param home the command's home directory, which serves one command only; if absent, it is empty and temporary
      */
-    List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths) throws IOException;
+    List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home)
+            throws IOException;
+
+    /** Returns the mask for any output of a command that users can read. */
+    SecretMask getSecretMask();
 
     /** Returns the only variables that the command may inherit. */
     Map<String, String> getEnvironment();

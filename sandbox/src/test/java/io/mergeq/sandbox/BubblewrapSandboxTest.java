@@ -138,9 +138,13 @@ class BubblewrapSandboxTest {
         return createCommand(config, command).runCommand(TIMEOUT).output();
     }
 
-    private RepeatedCommand createCommand(SandboxConfig config, String command) throws IOException {
+    private RepeatedCommand createCommand(SandboxConfig config, String command) throws Exception {
         return new RepeatedCommand(
-                BubblewrapSandbox.open(config, directory.resolve("data"), nodeVariables), checkout, command, 1 << 20);
+                BubblewrapSandbox.open(config, directory.resolve("data"), nodeVariables),
+                new LayeredCache(directory.resolve("data"), "test"),
+                checkout,
+                command,
+                1 << 20);
     }
 
     private void writeFiles(String... names) throws IOException {

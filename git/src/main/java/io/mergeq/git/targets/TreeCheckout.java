@@ -2,12 +2,14 @@ package io.mergeq.git.targets;
 
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
+import io.mergeq.sandbox.FileTrees;
 import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A directory that holds the files of one tree of the mirror, and no {@code .git}. Not thread-safe.
@@ -39,17 +41,19 @@ final class TreeCheckout {
     }
 
     /** Rewrites the files that differ from {@code tree}, and deletes all others. */
-    void checkOutTree(String tree) throws IOException {
-        Files.createDirectories(directory);
-        if (!indexValid) {
-            Files.deleteIfExists(Path.of(indexFile + ".lock"));
-            Files.deleteIfExists(indexFile);
-        }
+    void checkOutTree(String tree) throws IOException, InterruptedException {
+        Path timestamp = indexFile.resolveSibling("timestamp");
+        boolean incremental = indexValid;
         indexValid = false;
+        if (!incremental || !FileTrees.tryUndoModifications(directory, timestamp)) {
+            FileTrees.deletePaths(directory, indexFile, Path.of(indexFile + ".lock"));
+            Files.createDirectories(directory);
+        }
         Git git = unconfinedGit.withCommandPrefix(sandbox.createCommandPrefix(
-                List.of(mirrorDirectory), List.of(directory, indexFile.resolveSibling(""))));
+                List.of(mirrorDirectory), List.of(directory, indexFile.resolveSibling("")), Optional.empty()));
         git.runCommand("read-tree", "--reset", "-u", tree);
         git.runCommand("clean", "-ffdxq");
+        FileTrees.recordTimestamp(timestamp);
         indexValid = true;
     }
 }

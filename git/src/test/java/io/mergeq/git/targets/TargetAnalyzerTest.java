@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
 import io.mergeq.git.Git;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.testing.RequiresSandbox;
@@ -184,11 +185,13 @@ class TargetAnalyzerTest {
 
     @Test
     void runsCommandOncePerTreeInCleanCheckout() throws IOException {
-        Path log = directory.resolve("cache/runs");
-        TargetAnalyzer analyzer = createAnalyzer(
-                "test ! -e stale && cat app/b >>'" + log
-                        + "' && touch stale && cat .mergeq/targets.yaml && rm -r .mergeq",
-                Duration.ofMinutes(1));
+        Path log = Files.createFile(directory.resolve("runs"));
+        String command = "test ! -e stale && cat app/b >>'" + log
+                + "' && touch stale && cat .mergeq/targets.yaml && rm -r .mergeq";
+        TargetAnalyzer analyzer = TargetAnalyzer.create(
+                mirror,
+                new RepositoryConfig(remote.getUrl(), Optional.of(command), Duration.ofMinutes(1))
+                        .withSandbox(SandboxConfig.DEFAULT.withWritablePaths(log)));
 
         assertThat(analyzeEntries(analyzer, formatEntry("100644", "c\n", "app/b"))
                         .targets())

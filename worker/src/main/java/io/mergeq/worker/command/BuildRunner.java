@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import com.google.common.base.Ascii;
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.Values;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
@@ -111,25 +112,32 @@ final class BuildRunner {
             targets = diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : targets;
         }
         BuildReport report =
-                applied.addRestorationMessage(request, buildCommit(request, applied.tip(), targets, control, log));
+                applied.addRestorationMessage(request, buildCommit(request, applied, targets, control, log));
         // A named target would blame the head, although a diverged dependency may have broken it.
         return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }
 
     private BuildReport buildCommit(
-            BuildRequest request, String commit, List<String> targets, BuildControl control, BoundedLog log)
+            BuildRequest request, ApplyResult applied, List<String> targets, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
+        String commit = applied.tip();
+        String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
+        BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
         Workspace workspace = freeWorkspaces.takeFirst();
         try {
             if (!control.isStopRequested()) {
-                workspace.prepareBuild(
-                        commit, Objects.requireNonNull(request.mainlineCommit()), config.command(), targets);
+                workspace.prepareCache(origins, request.kind() == BuildKind.MAINLINE_CHECK);
+                workspace.prepareBuild(commit, mainlineCommit, config.command(), targets);
             }
             if (control.isStopRequested()) {
                 return createStopReport(control);
             }
             Map<String, String> environment = BuildEnvironment.createVariables(request, commit, workspace);
-            return toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
+            BuildReport report = toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
+            if (report.result() == BuildResult.PASSED) {
+                workspace.retainCache(origins);
+            }
+            return report;
         } catch (GitException e) {
             if (INVALID_TREE_ERROR.matcher(String.valueOf(e.getMessage())).find()) {
                 return createReport(BuildResult.FAILED, "cannot check out the tree: " + e.getMessage());

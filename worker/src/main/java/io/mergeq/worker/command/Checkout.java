@@ -3,6 +3,7 @@ package io.mergeq.worker.command;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
+import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -67,6 +68,12 @@ final class Checkout {
     void resetToCommit(String commit, String mainlineCommit) throws IOException, InterruptedException {
         resetTree(commit, mainlineCommit);
         checkOutSubmodules(commit, mainlineCommit, Set.of());
+        FileTrees.recordTimestamp(getTimestampPath());
+    }
+
+    /** Makes the next reset write every file again, so that each is newer than any output of an earlier build. */
+    void discardFiles() {
+        created = false;
     }
 
     private void resetTree(String commit, String mainlineCommit) throws IOException, InterruptedException {
@@ -99,10 +106,9 @@ final class Checkout {
             return false;
         }
         try {
-            if (changesAttributes(commit)) {
+            if (changesAttributes(commit) || !FileTrees.tryUndoModifications(directory, getTimestampPath())) {
                 return false;
             }
-            FileTrees.resetDirectories(directory);
             untrackSubmodules();
             git.runCommand("clean", "-ffdxq");
             // Git only warns about a file that it cannot delete.
@@ -171,6 +177,10 @@ final class Checkout {
                 getObjectDirectory() + "\n");
         Files.writeString(path.resolve("HEAD"), commit + "\n");
         Files.writeString(path.resolve("config"), config);
+    }
+
+    private Path getTimestampPath() {
+        return gitDirectory.resolve("timestamp");
     }
 
     private Path getObjectDirectory() {

@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergeq.sandbox.SecretMask;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,7 +63,8 @@ final class WatchdogClient {
             variables.forEach((name, value) -> builder.environment().put(Watchdog.VARIABLE_PREFIX + name, value));
         }
         Process process = builder.start();
-        CompletableFuture<Void> output = CompletableFuture.runAsync(() -> copyOutput(process, log), threads);
+        CompletableFuture<Void> output =
+                CompletableFuture.runAsync(() -> copyOutput(process, workspace.getSecretMask(), log), threads);
         boolean treeEnded = false;
         try {
             CommandOutcome outcome = superviseWatchdog(process, control);
@@ -151,9 +153,9 @@ final class WatchdogClient {
         return responses.lines().findFirst().orElseThrow();
     }
 
-    private static void copyOutput(Process process, OutputStream log) {
+    private static void copyOutput(Process process, SecretMask mask, OutputStream log) {
         try {
-            process.getErrorStream().transferTo(log);
+            mask.copyMasked(process.getErrorStream(), log);
         } catch (IOException ignored) {
             // The stream was closed after the build had ended.
         }

@@ -4,29 +4,49 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ShellScript;
+import io.mergeq.sandbox.CacheLayer;
+import io.mergeq.sandbox.FileTrees;
+import io.mergeq.sandbox.LayeredCache;
 import io.mergeq.sandbox.Sandbox;
+import io.mergeq.sandbox.SecretMask;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** The directory, sandbox and process marker that one build at a time uses. */
+/** The directory, cache, sandbox and process marker that one build at a time uses. */
 final class Workspace {
     private static final int MAX_FAILED_TARGETS_BYTES = 64 << 10;
 
     private final Path directory;
     private final ProcessMarker marker;
     private final Checkout checkout;
-
     private final Sandbox sandbox;
+    private final List<LayeredCache> caches;
+    private final LayeredCache cache;
+    private @Nullable CacheLayer layer;
+    private boolean rerunsTests;
 
-    Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox) {
+    /** Creates the workspace whose cache is at {@code index} in {@code caches}, which lists those of all slots. */
+    Workspace(
+            Path directory,
+            ProcessMarker marker,
+            Mirror mirror,
+            Sandbox sandbox,
+            List<LayeredCache> caches,
+            int index) {
         this.directory = directory;
         this.marker = marker;
-
+        this.caches = caches;
+        this.cache = caches.get(index);
         this.sandbox = sandbox;
         this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
     }
@@ -50,11 +70,21 @@ final class Workspace {
 
     List<String> createSandboxPrefix() throws IOException {
         return sandbox.createCommandPrefix(
-                checkout.listObjectDirectories(), List.of(getCheckoutDirectory(), getBuildDirectory()));
+                checkout.listObjectDirectories(),
+                List.of(getCheckoutDirectory(), getBuildDirectory()),
+                Optional.of(getLayer()));
+    }
+
+    SecretMask getSecretMask() {
+        return sandbox.getSecretMask();
     }
 
     Map<String, String> getSandboxEnvironment() {
-        return sandbox.getEnvironment();
+        Map<String, String> variables = new HashMap<>(sandbox.getEnvironment());
+        if (rerunsTests) {
+            variables.putAll(TestResultCaches.createVariables(variables));
+        }
+        return variables;
     }
 
     Path getTargetsFile() {
@@ -63,6 +93,28 @@ final class Workspace {
 
     Path getFailedTargetsFile() {
         return getBuildDirectory().resolve("failed-targets");
+    }
+
+    /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
+    void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
+        layer = cache.startLayer(origins::isLanded, origins::isDependency, caches);
+        rerunsTests = isMainlineCheck;
+        if (rerunsTests) {
+            TestResultCaches.addSettings(layer);
+            checkout.discardFiles();
+        }
+    }
+
+    /** Keeps what the passed build wrote to its home directory, for use once its code has landed. */
+    void retainCache(BuildOrigins origins) throws InterruptedException {
+        try {
+            if (rerunsTests) {
+                TestResultCaches.removeSettings(getLayer());
+            }
+            cache.retainLayer(getLayer(), origins.createOrigin());
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Workspace.class).warn("Discarding the cached files of a build: {}", e.toString());
+        }
     }
 
     /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
@@ -87,10 +139,15 @@ final class Workspace {
             return completeLines
                     .lines()
                     .map(String::strip)
+                    .map(getSecretMask()::maskText)
                     .filter(line -> !line.isEmpty())
                     .distinct()
                     .toList();
         }
+    }
+
+    private CacheLayer getLayer() {
+        return Objects.requireNonNull(layer);
     }
 
     private Path getBuildDirectory() {

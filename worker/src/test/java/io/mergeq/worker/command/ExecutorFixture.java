@@ -73,12 +73,16 @@ final class ExecutorFixture implements AutoCloseable {
     }
 
     StartedBuild startBuild(String mainlineCommit, GitChange... changes) {
+        return startBuild(BuildKind.SPECULATIVE, mainlineCommit, changes);
+    }
+
+    StartedBuild startBuild(BuildKind kind, String mainlineCommit, GitChange... changes) {
         BuildId id = new BuildId(nextBuildId++);
         List<BuildRequest.TreeChange> tree = Stream.of(changes)
                 .map(change -> new BuildRequest.TreeChange(new ChangeId(change.branch()), change.toPayload()))
                 .toList();
-        BuildRequest request = new BuildRequest(
-                id, BuildKind.SPECULATIVE, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit);
+        BuildRequest request =
+                new BuildRequest(id, kind, 0, List.of("//a:b", "//目标 c"), tree, Set.of(), mainlineCommit);
         CompletableFuture<BuildReport> report = new CompletableFuture<>();
         return new StartedBuild(
                 id, executor.startBuild(request, loop.getNowMs() + LONG_DURATION.toMillis(), report::complete), report);

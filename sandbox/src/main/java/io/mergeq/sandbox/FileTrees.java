@@ -1,0 +1,61 @@
+package io.mergeq.sandbox;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Operations on the files of a command, whose names the JVM's locale may not decode. None follows a symbolic link. */
+public final class FileTrees {
+    private static final String DELETE_SCRIPT =
+            "rm -rf \"$@\" || { find \"$@\" -type d ! -perm -700 -exec chmod u+rwx {} ';'; rm -rf \"$@\"; }";
+
+    /** {@code $2} has the mode of a new directory. A directory that denies access is repaired before find enters it. */
+    private static final String RESET_SCRIPT = """
+            find "$1" -name .git -prune -exec rm -rf {} + \
+              -o -type d ! -perm -700 -exec chmod --reference="$2" {} ';' \
+              -o -type d ! -perm "$(stat -c %a "$2")" -exec chmod --reference="$2" {} + \
+              -o ! -type d -cnewer "$2" -exec rm -f {} +""";
+
+    private FileTrees() {}
+
+    /** Deletes {@code paths} recursively, including read-only directories. */
+    public static void deletePaths(Path... paths) throws IOException, InterruptedException {
+        if (!runScript(DELETE_SCRIPT, paths)) {
+            throw new IOException("cannot delete " + List.of(paths));
+        }
+    }
+
+    /** Creates the empty directory {@code timestamp}, whose time {@link #tryUndoModifications} compares files with. */
+    public static void recordTimestamp(Path timestamp) throws IOException {
+        Files.deleteIfExists(timestamp);
+        Files.createDirectory(timestamp);
+    }
+
+    /**
+     * Undoes what git ignores in a working tree. It resets the mode of each directory, and deletes each {@code .git} and
+     * each other file, such as a named pipe, whose content or metadata changed after {@code timestamp}.
+     *
+     * @return false if the tree has to be created again
+     */
+    public static boolean tryUndoModifications(Path root, Path timestamp) throws IOException, InterruptedException {
+        return runScript(RESET_SCRIPT, root, timestamp);
+    }
+
+    /** Creates {@code destination} as a copy of {@code source} whose files are hard links. */
+    static boolean tryLinkTree(Path source, Path destination) throws IOException, InterruptedException {
+        return runScript("cp -alT \"$1\" \"$2\"", source, destination);
+    }
+
+    private static boolean runScript(String script, Path... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "sh"));
+        Stream.of(arguments).map(Path::toString).forEach(command::add);
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        return process.waitFor() == 0;
+    }
+}

@@ -1,0 +1,210 @@
+package io.mergeq.worker.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.SandboxConfig;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.testing.RequiresSandbox;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each change adds a script that is named after it, and a build runs the script of its head. */
+@RequiresSandbox
+class BuildIsolationTest {
+    private static final String LIST_HOME = "cd; find . -mindepth 1 -printf '%y %m %p %l\\n' | sort; grep -r . | sort";
+
+    private final Path dataDirectory;
+    private final TestRemote remote;
+    private String mainline;
+    private ExecutorFixture fixture;
+    private int changeCount;
+
+    private record Change(GitChange branch, Map<String, String> files) {}
+
+    BuildIsolationTest(@TempDir Path directory) throws IOException {
+        dataDirectory = directory.resolve("worker: a, b");
+        remote = new TestRemote(directory);
+        mainline = remote.pushToMainline(Map.of("lib/file", "text\n"));
+        fixture = createFixture();
+    }
+
+    @AfterEach
+    void closeFixture() {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            touch ~/skip-tests                        | test ! -e ~/skip-tests
+            git config --global core.bare true        | test -z "$(git config --global core.bare)"
+            echo changed >~/landed                    | grep -x text ~/landed
+            rm ~/landed                               | test -e ~/landed
+            chmod 000 ~                               | touch ~/file
+            touch /tmp/a /var/tmp/a /dev/shm/a        | test ! -e /tmp/a -a ! -e /var/tmp/a -a ! -e /dev/shm/a
+            touch ../a ../build/a ../../a 2>&-; true  | test ! -e ../a -a ! -e ../build/a -a ! -e ../../a
+            mkfifo lib/pipe                           | test ! -e lib/pipe
+            chmod a-w lib/file                        | test -w lib/file
+            chmod 1777 lib                            | test ! -k lib
+            """)
+    void unlandedChangeLeavesNothingForAnother(String firstScript, String secondScript) throws IOException {
+        buildAndLand("echo text >~/landed");
+
+        runBuild(createChange(firstScript));
+        runBuild(createChange(secondScript));
+    }
+
+    @Test
+    void failedBuildLeavesNothingEvenIfItsChangeLands() throws IOException {
+        Change flaky = createChange("touch ~/partial; false");
+        assertThat(fixture.startBuild(mainline, flaky.branch()).awaitReport().result())
+                .isEqualTo(BuildResult.FAILED);
+        landChange(flaky);
+
+        runBuild(createChange("test ! -e ~/partial"));
+    }
+
+    @Test
+    void furtherBuildOfAHeadDoesNotSeeItsEarlierBuild() throws IOException {
+        Change dependency = createChange("true");
+        Change head = createChange("mkdir ~/test-result");
+
+        runBuild(dependency, head);
+        runBuild(dependency, head);
+    }
+
+    @Test
+    void buildSeesTheFilesOfItsDependenciesOnly() throws IOException {
+        Change rejected = createChange("touch ~/rejected");
+        Change dependent = createChange("test -e ~/rejected; touch ~/dependent");
+        runBuild(rejected);
+        runBuild(rejected, dependent);
+        landChange(dependent);
+
+        runBuild(createChange("test ! -e ~/rejected -a ! -e ~/dependent"));
+    }
+
+    @Test
+    void laterLayerSurvivesTheLandingOfItsDependency() throws IOException {
+        Change first = createChange("touch ~/first");
+        Change second = createChange("touch ~/second");
+        runBuild(first);
+        runBuild(first, second);
+        landChange(first);
+        runBuild(createChange("test -e ~/first -a ! -e ~/second"));
+        landChange(second);
+
+        runBuild(createChange("test -e ~/first -a -e ~/second"));
+    }
+
+    @Test
+    void nextBuildSeesExactlyTheHomeDirectoryThatALandedBuildLeft() throws IOException {
+        buildAndLand("cd; mkdir -p kept/a replaced/a deleted/a to-file read-only;"
+                + " for name in kept/a/b kept/c replaced/a/b to-directory read-only/a; do echo 1 >$name; done;"
+                + " chmod 555 read-only; ln -s kept link");
+        String expected = buildAndLand("cd; rm -r replaced deleted to-file to-directory kept/c link;"
+                + " mkdir -p replaced/b to-directory link/a; echo 2 | tee -a to-file kept/a/b read-only/a >link/a/b;"
+                + " echo 3 >$(printf 'kept/\\377'); chmod 700 kept/a; ln -s /missing dangling; " + LIST_HOME);
+
+        assertThat(runBuild(createChange(LIST_HOME))).contains("./replaced/b").isEqualTo(expected);
+    }
+
+    @Test
+    void cacheSurvivesARestartButNotAReboot() throws IOException {
+        buildAndLand("touch ~/landed");
+        runBuild(createChange("touch ~/unlanded"));
+        fixture.close();
+        fixture = createFixture();
+        runBuild(createChange("test -e ~/landed -a ! -e ~/unlanded"));
+
+        Files.writeString(dataDirectory.resolve("caches/v1/0/boot-id"), "an earlier boot");
+        runBuild(createChange("test ! -e ~/landed"));
+    }
+
+    @Test
+    void concurrentBuildStartsWithLandedFilesOnly() throws Exception {
+        buildAndLand("echo text >~/landed");
+        ExecutorFixture.StartedBuild running = fixture.startBuild(
+                mainline,
+                createChange("echo changed >~/landed; touch written; sleep 600").branch());
+        ExecutorFixture.waitUntil("the write", () -> Files.exists(dataDirectory.resolve("builds/0/checkout/written")));
+
+        runBuild(createChange("grep -x text ~/landed"));
+        running.control().cancelBuild();
+        assertThat(running.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
+        runBuild(createChange("grep -x text ~/landed"));
+    }
+
+    @Test
+    void rejectedChangesUseBoundedSpace() throws IOException {
+        for (int index = 0; index < 12; index++) {
+            runBuild(createChange("touch ~/file"));
+        }
+
+        try (var entries = Files.list(dataDirectory.resolve("caches/v1/0"))) {
+            assertThat(entries.filter(entry -> Files.exists(entry.resolve("upper/file"))))
+                    .hasSize(9);
+        }
+    }
+
+    @Test
+    void logAndReportHaveNoConfiguredValue() throws IOException {
+        ExecutorFixture.StartedBuild build = fixture.startBuild(
+                mainline,
+                createChange("env; echo \"a $TOKEN\" >\"$MERGEQ_FAILED_TARGETS_FILE\"; false")
+                        .branch());
+
+        assertThat(fixture.getLog(build)).contains("TOKEN=$TOKEN\n").doesNotContain("registry-password");
+        assertThat(build.awaitReport().failedTargets()).containsExactly("a $TOKEN");
+    }
+
+    private Change createChange(String script) throws IOException {
+        String name = "change-" + changeCount++;
+        Map<String, String> files = Map.of(name, "# " + name + "\n" + script + "\n");
+        return new Change(remote.createBranch(name, files), files);
+    }
+
+    private void landChange(Change change) throws IOException {
+        mainline = remote.pushToMainline(change.files());
+    }
+
+    private String buildAndLand(String script) throws IOException {
+        Change change = createChange(script);
+        String output = runBuild(change);
+        landChange(change);
+        return output;
+    }
+
+    /** Asserts that the build passes, and returns its log without the first line. */
+    private String runBuild(Change... changes) {
+        ExecutorFixture.StartedBuild build = fixture.startBuild(
+                mainline, List.of(changes).stream().map(Change::branch).toArray(GitChange[]::new));
+        String log = fixture.getLog(build);
+        assertThat(build.awaitReport().result()).as(log).isEqualTo(BuildResult.PASSED);
+        return log.substring(log.indexOf('\n'));
+    }
+
+    private ExecutorFixture createFixture() throws IOException {
+        SandboxConfig sandbox = new SandboxConfig(
+                SandboxConfig.Type.BUBBLEWRAP,
+                List.of(),
+                List.of(),
+                List.of("TOKEN=registry-password"),
+                Optional.empty());
+        return new ExecutorFixture(
+                dataDirectory,
+                new BuildConfig(remote.getUrl(), "sh -e \"$MERGEQ_CHANGE_ID\"", ExecutorFixture.LONG_DURATION, sandbox),
+                ExecutorFixture.LONG_DURATION);
+    }
+}
