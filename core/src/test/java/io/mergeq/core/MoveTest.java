@@ -48,6 +48,18 @@ class MoveTest {
     }
 
     @Test
+    void moveRefutesOnlyTheBuildsWhoseTreeItReorders() {
+        queue.submitChange("last", "t");
+        BuildSpec reorderedBuild = queue.fundPath("last");
+        BuildSpec unaffectedBuild = queue.fundPath("last", "a", "b");
+
+        setUrgent("fix", true);
+
+        assertThat(queue.findCancelReason(reorderedBuild)).isEqualTo(CancelReason.REFUTED);
+        assertThat(queue.findCancelReason(unaffectedBuild)).isNull();
+    }
+
+    @Test
     void requestNamesTheLandedChangeThatReferencesItsHead() {
         setUrgent("fix", true);
         queue.landChange("fix");

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -54,7 +55,7 @@ final class ReferenceModel {
     private boolean paused;
     private boolean pauseAllowsUrgent;
 
-    /** Moves update {@code dependencies}, and add to {@code overtaken} the included changes that they put behind the head. */
+    /** Moves update {@code dependencies}, and add to {@code overtaken} the included changes that they reorder. */
     private record ModelBuild(
             BuildSpec spec, List<ChangeId> included, Set<ChangeId> dependencies, Set<ChangeId> overtaken) {}
 
@@ -220,8 +221,13 @@ final class ReferenceModel {
     }
 
     private void applyMove(QueueEvent.ChangeMoved move) {
+        List<ChangeId> oldDependencies = findDependencies(move.change());
         order.remove(move.change());
         order.add(move.before() == null ? order.size() : order.indexOf(move.before()), move.change());
+        List<ChangeId> passedChanges = order.stream()
+                .filter(id -> hasConflict(id, move.change())
+                        && oldDependencies.contains(id) != (order.indexOf(id) < order.indexOf(move.change())))
+                .toList();
         for (ModelBuild build : builds.values()) {
             if (order.contains(build.spec().head())) {
                 List<ChangeId> dependencies = findDependencies(build.spec().head());
@@ -231,6 +237,10 @@ final class ReferenceModel {
                 filterPending(build.included()).stream()
                         .filter(id -> !dependencies.contains(id))
                         .forEach(build.overtaken()::add);
+                if (build.included().contains(move.change())
+                        && build.included().stream().anyMatch(passedChanges::contains)) {
+                    build.overtaken().add(move.change());
+                }
             }
         }
     }
@@ -283,6 +293,13 @@ final class ReferenceModel {
             assertThat(mainline.stream().skip(build.spec().mainlineLength()).filter(id -> hasConflict(spec.id(), id)))
                     .as("conflicting changes that landed after the funding")
                     .containsExactlyInAnyOrderElementsOf(build.included());
+            for (String target : spec.targets()) {
+                Predicate<ChangeId> affectsTarget = id -> specs.get(id).affectsTarget(target);
+                assertThat(mainline.stream().skip(build.spec().mainlineLength()).filter(affectsTarget))
+                        .as("the order of the changes on target %s", target)
+                        .containsExactlyElementsOf(
+                                build.included().stream().filter(affectsTarget).toList());
+            }
             mainline.add(spec.id());
             if (spec.parent() != null) {
                 assertThat(finalStates.get(spec.parent())).isEqualTo(FinalState.LANDED);

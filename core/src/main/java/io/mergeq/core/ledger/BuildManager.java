@@ -191,9 +191,15 @@ public final class BuildManager {
 
     /** Marks the builds of {@code head} that assumed the opposite outcome of {@code dependency}, and cancels them. */
     public void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed) {
+        refuteBuilds(head, dependency, landed, build -> true);
+    }
+
+    /** Like {@link #refuteBuilds(PendingChange, PendingChange, boolean)}, for the builds that {@code filter} selects. */
+    public void refuteBuilds(PendingChange head, PendingChange dependency, boolean landed, Predicate<Build> filter) {
         List<String> sharedTargets = null;
         for (Build build : head.getBuilds()) {
             if (build.includesDependency(dependency) != landed
+                    && filter.test(build)
                     && build.getRecord().cancelReason() != CancelReason.INVALIDATED) {
                 if (sharedTargets == null) {
                     sharedTargets = head.getSpec().getSharedTargets(dependency.getSpec());

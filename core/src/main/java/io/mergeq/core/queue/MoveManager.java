@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * other changes cannot land anyway, so no limit applies.
  *
  * <p>A move reverses the edges with the conflicting changes that it passes. A build that includes a change which now follows
- * its head is refuted, and a build that lacks a new dependency assumes that this dependency does not land.
+ * its head is refuted, and a build that lacks a new dependency assumes that this dependency does not land. A build that
+ * includes both ends of a reversed edge is refuted too, because the order of two merges can change their result.
  */
 final class MoveManager {
     /** The actor of an urgency that the state machine clears. No user may have this name. */
@@ -125,6 +126,21 @@ final class MoveManager {
         }
         affectedChanges.add(change);
         affectedChanges.addAll(passedChanges);
+        if (state.rulesVersion >= RulesVersion.V3 && !passedChanges.isEmpty()) {
+            refuteReorderedBuilds(change, passedChanges, affectedChanges);
+        }
+    }
+
+    /** Refutes the builds that have {@code change} and one of {@code passedChanges} in their former order. */
+    private void refuteReorderedBuilds(
+            PendingChange change, List<PendingChange> passedChanges, Set<PendingChange> affectedChanges) {
+        for (PendingChange head : change.getDependents()) {
+            if (head.fundedBuildCount > 0) {
+                builds.refuteBuilds(
+                        head, change, false, build -> passedChanges.stream().anyMatch(build::includesDependency));
+                affectedChanges.add(head);
+            }
+        }
     }
 
     /** Updates the builds after each of {@code dependencies} has come ahead of each of {@code dependents}. */

@@ -53,7 +53,8 @@ final class FailureCheck implements PromiseCheck {
         }
         requireTrue(
                 getBuilds(change, BuildResult.PASSED)
-                                .filter(build -> build.kind != BuildKind.PROBE && build.matchesOutcomes())
+                                .filter(build ->
+                                        build.kind != BuildKind.PROBE && !build.reordered && build.matchesOutcomes())
                                 .count()
                         < change.requiredPassCount,
                 "change %s fails despite a passed build whose assumptions hold",

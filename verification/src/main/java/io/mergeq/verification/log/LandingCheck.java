@@ -84,6 +84,7 @@ final class LandingCheck implements PromiseCheck {
         requireTrue(pass.isPresent(), "%s is not a passed build of change %s", buildId, change);
         requireTrue(pass.orElseThrow().kind != BuildKind.PROBE, "change %s lands from probe %s", change, buildId);
         requireTrue(pass.orElseThrow().matchesOutcomes(), "the assumptions of build %s do not hold", buildId);
+        requireTrue(!pass.orElseThrow().reordered, "a move has reordered the tree of build %s", buildId);
         requireTrue(change.parent == null || change.parent.isLanded(), "change %s lands without its parent", change);
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -83,6 +84,7 @@ final class LogState {
             } else if (passedChanges.contains(build.head)) {
                 build.reverseEdge(change);
             }
+            build.reordered |= build.included.contains(change) && !Collections.disjoint(build.included, passedChanges);
         });
     }
 

@@ -26,6 +26,9 @@ final class LoggedBuild {
     /** The included changes that a move put behind the head. No outcome makes the assumption about them hold. */
     final Set<LoggedChange> overtaken = new HashSet<>();
 
+    /** Whether a move has reversed two included changes that conflict. Such a build cannot land its head. */
+    boolean reordered;
+
     /** What the build model gives for this build, if the workload is known. */
     @Nullable
     SimulatedBuild expected;

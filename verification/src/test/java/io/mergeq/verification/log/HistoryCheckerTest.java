@@ -43,6 +43,7 @@ class HistoryCheckerTest {
             P2 | ahead of its stack parent | accept a; stack b a; move b a
             P2 | do not hold | accept a; accept b; speculative 1 a; move b a; passed 1; land a 1
             P2 | do not hold | accept a; accept b; speculative 1 b +a; passed 1; move a; land b 1
+            P2 | reordered | accept a; accept b; accept c; speculative 1 c +a +b; passed 1; speculative 2 b -a; passed 2; move b a; land b 2; speculative 3 a; passed 3; land a 3; land c 1
             P1 | another change in the queue | accept a; accept b; cancel_change a; move b a
             P5 | not cancelled | accept a; accept b; speculative 1 b +a; move b a; speculative 2 b
             P5 | not cancelled | accept a; accept b; probe 1 b +a; cancel_change a; speculative 2 b
