@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param tip the last of {@code commits}, or the mainline commit if there is none
  * @param commits one squashed commit for each change before {@code failure}, each the parent of the next
  * @param emptyChanges the changes whose commits modify no file
- * @param restoringChanges the changes whose commits also hold reverted content of their {@link GitChange#squashedBases}
+ * @param restoringChanges the changes whose commits also hold reverted content of their base commits
  * @param failure the first change that did not apply
  */
 public record ApplyResult(

@@ -112,7 +112,7 @@ public final class ChangeApplier {
             throws GitException {
         TreeMerger.Merge result = new TreeMerger.Merge(tree, true, List.of());
         List<String> restoredBases = new ArrayList<>();
-        for (GitChange.SquashedBase base : change.squashedBases()) {
+        for (GitChange.SquashedBase base : reverts.listSquashedBases(change, tip)) {
             TreeMerger.Merge merge = merger.mergeCommit(result.tree(), List.of(mainlineCommit), base.commit());
             Set<String> paths = reverts.listAffectedPaths(result.tree(), merge);
             if (result.clean() && !paths.isEmpty() && reverts.isReverted(base, tip, paths)) {

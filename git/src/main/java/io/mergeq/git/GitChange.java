@@ -1,11 +1,13 @@
 package io.mergeq.git;
 
 import com.google.common.collect.Lists;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Payload;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a change in a git repository.
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  *     mainline, and the pinned commit of each change that it is stacked on, whether pending or landed
  * @param landedCommits further ancestors whose messages are not part of the change; their squashed form is in a base
  * @param squashedBases the elements of {@code baseCommits} that had landed at submission
+ * @param stackParent the change that was pending at submission and that it is stacked on, if that lands squashed
  * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
  * @param submitter the user who submitted it; empty if unknown
  * @param subject precedes the messages of its commits, or replaces them if it ends with a line feed; may be empty
@@ -26,6 +29,7 @@ public record GitChange(
         List<String> baseCommits,
         List<String> landedCommits,
         List<SquashedBase> squashedBases,
+        @Nullable StackParent stackParent,
         String pathDigest,
         String submitter,
         String subject) {
@@ -34,6 +38,9 @@ public record GitChange(
 
     /** A {@code commit} of the branch whose content landed squashed, in {@code mainlineCommit} and perhaps later commits. */
     public record SquashedBase(String commit, String mainlineCommit) {}
+
+    /** A {@code change}, and the elements of {@link GitChange#baseCommits} that belong to it or its pending ancestors. */
+    public record StackParent(ChangeId change, List<String> baseCommits) {}
 
     public GitChange {
         baseCommits = List.copyOf(baseCommits);
@@ -47,12 +54,33 @@ public record GitChange(
     }
 
     public GitChange(String branch, String commit, List<String> baseCommits) {
-        this(branch, commit, baseCommits, List.of(), List.of(), "", "", "");
+        this(branch, commit, baseCommits, List.of(), List.of(), null, "", "", "");
     }
 
     public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
         return new GitChange(
-                branch, commit, baseCommits, landedCommits, squashedBases, newPathDigest, newSubmitter, newSubject);
+                branch,
+                commit,
+                baseCommits,
+                landedCommits,
+                squashedBases,
+                stackParent,
+                newPathDigest,
+                newSubmitter,
+                newSubject);
+    }
+
+    public GitChange withStackParent(@Nullable StackParent newStackParent) {
+        return new GitChange(
+                branch,
+                commit,
+                baseCommits,
+                landedCommits,
+                squashedBases,
+                newStackParent,
+                pathDigest,
+                submitter,
+                subject);
     }
 
     /** Decodes {@code payload}, or throws an {@link IllegalArgumentException} if it is not that of a git change. */
@@ -101,6 +129,11 @@ public record GitChange(
                 Lists.transform(
                         change.getSquashedBasesList(),
                         base -> new SquashedBase(base.getCommit(), base.getMainlineCommit())),
+                change.hasStackParent()
+                        ? new StackParent(
+                                new ChangeId(change.getStackParent().getChange()),
+                                List.copyOf(change.getStackParent().getBaseCommitsList()))
+                        : null,
                 change.getPathDigest(),
                 change.getSubmitter(),
                 change.getSubject());
@@ -117,6 +150,11 @@ public record GitChange(
                 .setSubject(subject);
         squashedBases.forEach(base ->
                 builder.addSquashedBasesBuilder().setCommit(base.commit()).setMainlineCommit(base.mainlineCommit()));
+        if (stackParent != null) {
+            builder.getStackParentBuilder()
+                    .setChange(stackParent.change().value())
+                    .addAllBaseCommits(stackParent.baseCommits());
+        }
         return builder;
     }
 

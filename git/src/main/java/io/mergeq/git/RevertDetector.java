@@ -1,8 +1,12 @@
 package io.mergeq.git;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.mergeq.core.queue.ChangeId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Tells a revert of landed content from a later edit of it. After a revert, the content merges again and modifies files. */
@@ -16,6 +20,35 @@ final class RevertDetector {
     RevertDetector(Mirror mirror) {
         this.mirror = mirror;
         this.merger = new TreeMerger(mirror);
+    }
+
+    /** Returns the base commits of {@code change} that have landed squashed up to {@code tip}, also after its submission. */
+    List<GitChange.SquashedBase> listSquashedBases(GitChange change, String tip) throws GitException {
+        List<GitChange.SquashedBase> bases = new ArrayList<>(change.squashedBases());
+        GitChange.StackParent parent = change.stackParent();
+        if (parent != null) {
+            // Without a landing, isReverted gets a commit that is not on the mainline, as after a rewrite.
+            String landing =
+                    findLanding(parent.change(), change.commit() + ".." + tip).orElse(change.commit());
+            parent.baseCommits().forEach(commit -> bases.add(new GitChange.SquashedBase(commit, landing)));
+        }
+        return bases;
+    }
+
+    private Optional<String> findLanding(ChangeId id, String range) throws GitException {
+        List<String> fields = mirror.getGit()
+                .runCommand(
+                        "log",
+                        "-z",
+                        "--format=%H%x00%(trailers:key=Mergeq-Change-Id)",
+                        "--fixed-strings",
+                        "--grep=" + id.value(),
+                        range)
+                .splitFields();
+        return Lists.partition(fields, 2).stream()
+                .filter(commit -> id.equals(SquashedMessage.findChangeId(commit.get(1))))
+                .map(commit -> commit.get(0))
+                .findFirst();
     }
 
     /** Returns whether a commit up to {@code tip} undid some of the content of {@code base} in {@code paths}. */

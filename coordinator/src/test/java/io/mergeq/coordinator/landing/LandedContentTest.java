@@ -10,6 +10,7 @@ import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,63 @@ class LandedContentTest {
 
         queue.assertLanded("edge");
         assertThat(queue.getChange("edit").getSpec().targets()).containsExactly("*");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "hold"})
+    void buildsChangeAgainIfItsDependenciesAreReordered(String operation) throws IOException {
+        pushToMainline(Map.of(".gitattributes", "log merge=union\n", "y/log", "1\n"));
+        for (String id : List.of("a", "b", "c")) {
+            branches.submitNewBranch(id, "main", Map.of("y/log", "1\n" + id + "\n"));
+        }
+        queue.runBuilds("c");
+        if (operation.equals("move")) {
+            queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("b"), true, "ada"));
+        } else {
+            queue.holdAndRelease("a");
+            queue.holdAndRelease("c");
+        }
+
+        branches.buildAndLand("b", "a");
+        queue.assertLanded("b", "a");
+
+        branches.buildAndLand("c");
+        queue.assertLandedAsBuilt("c");
+        assertThat(remote.readMainlineFile("y/log")).isEqualTo("1\nb\na\nc\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"direct push", "urgent change", "earlier change"})
+    void landsParentAgainThatIsRevertedWhileChildIsPending(String route) throws IOException {
+        branches.submitNewBranch("parent", "main", Map.of("x/feature", "feature", "x/other", "1"));
+        if (route.equals("earlier change")) {
+            branches.pushEdit("revert", "parent", "rm", "x/feature");
+            branches.submitBranch("revert");
+        }
+        branches.submitNewBranch("child", "parent", Map.of("y/fix", "fix"));
+        if (route.equals("earlier change")) {
+            branches.buildAndLand("child", "revert", "parent");
+        } else {
+            branches.buildAndLand("parent");
+            revertFeature(route);
+            branches.buildAndLand("child");
+        }
+
+        queue.assertLandedAsBuilt("child");
+        assertThat(remote.readMainlineFile("x/feature")).isEqualTo("feature");
+    }
+
+    @Test
+    void keepsEditOfParentThatLandsWhileChildIsPending() throws IOException {
+        branches.submitNewBranch("parent", "main", Map.of("x/feature", "feature"));
+        branches.submitNewBranch("child", "parent", Map.of("y/fix", "fix"));
+        branches.buildAndLand("parent");
+        pushToMainline(Map.of("x/feature", "edited"));
+
+        branches.buildAndLand("child");
+
+        queue.assertLanded("parent", "child");
+        assertThat(remote.readMainlineFile("x/feature")).isEqualTo("edited");
     }
 
     @Test
@@ -199,6 +257,19 @@ class LandedContentTest {
         branches.pushEdit("revert", "main", "revert", "--no-commit", "HEAD");
         branches.submitBranch("revert");
         return feature;
+    }
+
+    private void revertFeature(String route) throws IOException {
+        if (route.equals("direct push")) {
+            branches.pushEdit("main", "main", "rm", "x/feature");
+            queue.runLander();
+            queue.runBuilds();
+        } else {
+            branches.pushEdit("revert", "main", "rm", "x/feature");
+            branches.submitBranch("revert");
+            queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("revert"), true, "ada"));
+            branches.buildAndLand("revert");
+        }
     }
 
     private void pushToMainline(Map<String, String> files) throws IOException {

@@ -9,12 +9,14 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.mainline.MainlineView;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
@@ -38,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +74,7 @@ final class LandingFixture implements LandingQueue {
     private final Path directory;
 
     private final Mirror workerMirror;
+    private final Map<BuildId, String> builtCommits = new HashMap<>();
     private Path leaderMirrorDirectory;
     private Lander lander;
     private Runnable actionBeforeNextCommand = () -> {};
@@ -195,6 +199,17 @@ final class LandingFixture implements LandingQueue {
         return applyCommand(new Command.CancelChange(new ChangeId(id), "ada", false));
     }
 
+    /** Holds change {@code id} and its stack descendants, and releases them to the end of the queue with their targets. */
+    void holdAndRelease(String id) {
+        String commit = getMainline().getCommit();
+        for (List<ChangeId> heldIds : List.of(List.of(new ChangeId(id)), List.<ChangeId>of())) {
+            MainlineUpdate update = new MainlineUpdate(commit, commit, false, List.of(), false, List.of(), heldIds);
+            assertThat(applyCommand(
+                            new MainlineCommand.UpdateMainline(update, getView().getNextSequence(), true)))
+                    .isNull();
+        }
+    }
+
     QueueView getView() {
         return machine.getView();
     }
@@ -228,6 +243,22 @@ final class LandingFixture implements LandingQueue {
                 .containsExactly(expectedIds);
     }
 
+    /** Asserts that the targets of change {@code id} have the same content in its landed commit as in its passed build. */
+    void assertLandedAsBuilt(String id) throws IOException {
+        Verdict.Landed landed = (Verdict.Landed) getVerdict(id);
+        ChangeSpec spec = history.findChange(new ChangeId(id)).outcome().spec();
+        for (String path : spec.affectsAllTargets() ? List.of("") : spec.targets()) {
+            assertThat(remote.getRemoteGit()
+                            .runCommand("rev-parse", landed.commit() + ":" + path)
+                            .output())
+                    .as("directory '%s' of the landed commit of %s", path, id)
+                    .isEqualTo(workerMirror
+                            .getGit()
+                            .runCommand("rev-parse", builtCommits.get(landed.build()) + ":" + path)
+                            .output());
+        }
+    }
+
     @Override
     public <T> T readState(LandingQueue.Reader<T> reader) {
         return reader.readState(getView(), machine::findSubmission);
@@ -246,6 +277,7 @@ final class LandingFixture implements LandingQueue {
         if (result.failure() != null) {
             return result.failure().toBuildReport();
         }
+        builtCommits.put(request.id(), result.tip());
         List<String> arguments = new ArrayList<>(List.of("grep", "--quiet", "defect", result.tip(), "--"));
         request.targets().stream()
                 .filter(target -> !target.equals(ChangeSpec.ALL_TARGETS))

@@ -2,9 +2,11 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.git.Git;
@@ -30,6 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the verdicts and landed trees of random histories with merges in an ordinary clone. */
 class MergeDifferentialTest {
     private static final int ROUND_COUNT = 10;
+    private static final int REORDERING_ROUND_COUNT = 5;
+    private static final int REORDERED_CHANGE_COUNT = 5;
     private static final int LINE_COUNT = 24;
     private static final List<String> TARGETS = List.of("x", "y", "z");
 
@@ -65,13 +69,7 @@ class MergeDifferentialTest {
             for (int index = random.nextInt(2, 5); index > 0; index--) {
                 String branch = "c" + round + "-" + index;
                 createBranch(branch, random);
-                branches.submitBranch(branch);
-                if (queue.getChange(branch) == null) {
-                    checkVerdict(branch, remote.resolveRevision("main"));
-                } else {
-                    submitted.add(branch);
-                    startPoints.add(branch);
-                }
+                submitBranch(branch, submitted);
             }
             if (random.nextInt(3) == 0) {
                 editLine("main", "main", "direct " + round, random);
@@ -82,6 +80,62 @@ class MergeDifferentialTest {
             resolveChanges(submitted);
         }
         assertThat(remote.listLandedChangeIds()).hasSizeGreaterThan(ROUND_COUNT / 2);
+    }
+
+    /** Each round builds every change on all its dependencies, and reorders the queue between such builds. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void landsWhatWasBuiltAfterMovesAndHolds(int seed) throws IOException {
+        RandomGenerator random = new SplittableRandom(seed);
+        createFiles();
+        for (int round = 0; round < REORDERING_ROUND_COUNT; round++) {
+            // The limit on moves does not apply during a pause.
+            queue.applyCommand(new Command.PauseLanding("reordering", "ada", false));
+            List<String> submitted = new ArrayList<>();
+            for (int index = 0; index < REORDERED_CHANGE_COUNT; index++) {
+                String branch = "c" + round + "-" + index;
+                if (random.nextInt(3) == 0) {
+                    createBranch(branch, random);
+                } else {
+                    remote.createBranch(branch, Map.of("z/log-" + round + ".txt", branch + "\n"));
+                }
+                submitBranch(branch, submitted);
+            }
+            for (int count = random.nextInt(1, 3); count > 0; count--) {
+                buildChangesWithoutPass();
+                reorderChange(random);
+            }
+            queue.applyCommand(new Command.ResumeLanding("ada"));
+            resolveChanges(submitted);
+        }
+        assertThat(remote.listLandedChangeIds()).hasSizeGreaterThan(REORDERING_ROUND_COUNT);
+    }
+
+    private void submitBranch(String branch, List<String> submitted) throws IOException {
+        branches.submitBranch(branch);
+        if (queue.getChange(branch) == null) {
+            checkVerdict(branch, remote.resolveRevision("main"));
+        } else {
+            submitted.add(branch);
+            startPoints.add(branch);
+        }
+    }
+
+    private void buildChangesWithoutPass() throws IOException {
+        queue.runBuilds(queue.getView().getPendingChanges().stream()
+                .filter(change -> VerdictRules.findEligiblePass(change) == null)
+                .map(change -> change.getId().value())
+                .toArray(String[]::new));
+    }
+
+    private void reorderChange(RandomGenerator random) {
+        List<PendingChange> changes = List.copyOf(queue.getView().getPendingChanges());
+        PendingChange change = changes.get(random.nextInt(changes.size()));
+        if (random.nextInt(3) == 0) {
+            queue.holdAndRelease(change.getId().value());
+        } else {
+            queue.applyCommand(new Command.SetChangeUrgent(change.getId(), !change.isUrgent(), "ada"));
+        }
     }
 
     private void createFiles() throws IOException {
@@ -148,29 +202,48 @@ class MergeDifferentialTest {
         return values.get(random.nextInt(Math.max(0, values.size() - 4), values.size()));
     }
 
-    /** Builds one change at a time, so that each verdict belongs to a known mainline commit. */
+    /** Builds one change at a time, and checks the verdicts after each step, so that each belongs to a known commit. */
     private void resolveChanges(List<String> pending) throws IOException {
+        checkNewVerdicts(pending);
         while (!pending.isEmpty()) {
-            String mainline = remote.resolveRevision("main");
             String id = queue.getView()
                     .getPendingChanges()
                     .iterator()
                     .next()
                     .getId()
                     .value();
-            queue.runBuilds(id);
+            if (VerdictRules.findEligiblePass(queue.getChange(id)) == null) {
+                queue.runBuilds(id);
+            }
             if (queue.getChange(id) != null && VerdictRules.findEligiblePass(queue.getChange(id)) == null) {
                 assertThat(hasDefect(id))
                         .as("the build of %s failed for its own defect", id)
                         .isTrue();
                 queue.cancelChange(id);
             }
-            queue.runLander();
-            for (String branch : List.copyOf(pending)) {
-                if (queue.getChange(branch) == null) {
-                    pending.remove(branch);
-                    checkVerdict(branch, mainline);
-                }
+            do {
+                checkNewVerdicts(pending);
+            } while (runLanderStep());
+        }
+    }
+
+    /** Returns whether the lander has further work. */
+    private boolean runLanderStep() {
+        Lander.StepResult result = queue.runStep();
+        assertThat(result).isNotEqualTo(Lander.StepResult.BACK_OFF);
+        return result != Lander.StepResult.WAIT_FOR_EVENT;
+    }
+
+    private void checkNewVerdicts(List<String> pending) throws IOException {
+        for (String branch : List.copyOf(pending)) {
+            if (queue.getChange(branch) == null) {
+                pending.remove(branch);
+                checkVerdict(
+                        branch,
+                        remote.resolveRevision(
+                                queue.getVerdict(branch) instanceof Verdict.Landed landed
+                                        ? landed.commit() + "^"
+                                        : "main"));
             }
         }
     }
@@ -186,6 +259,7 @@ class MergeDifferentialTest {
                         mainline, "cherry-pick", "--no-commit", mainline + ".." + remote.resolveRevision(branch));
             }
             assertThat(expectedTree).as("the tree of %s", branch).contains(tree);
+            queue.assertLandedAsBuilt(branch);
             assertThat(hasDefect(landed.commit()))
                     .as("%s landed a defect", branch)
                     .isFalse();

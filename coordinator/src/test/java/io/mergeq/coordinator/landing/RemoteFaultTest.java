@@ -72,6 +72,33 @@ class RemoteFaultTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"y/ is temporarily frozen", "you are not allowed to push secrets to a protected branch"})
+    void failsChangeAlthoughWordingOfHookSuggestsOutage(String message) throws IOException {
+        queue.remote.installHook(
+                "update", "if git cat-file -e $3:y/d 2>/dev/null; then echo '" + message + "'; exit 1; fi");
+        queue.runLander();
+
+        queue.assertLanded("a", "b", "c", "e");
+        queue.assertFailed("d", FailureReason.PUSH_REJECTED, message);
+    }
+
+    /** The hook repeats {@code pattern}, in which 1 declines an update of the mainline. */
+    @ParameterizedTest
+    @ValueSource(strings = {"10", "100", "110", "1100", "1001"})
+    void failsNothingWhileRateLimitDeclinesSomePushes(String pattern) throws IOException {
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                echo >>pushes
+                index=$((($(wc -l <pushes) - 1) %% %d + 1))
+                [ $(echo %s | cut -c $index) = 0 ] || { echo 'too many requests'; exit 1; }
+                """.formatted(pattern.length(), pattern));
+        Stream.generate(queue::runStep).limit(24).forEach(result -> {});
+        queue.remote.installHook("update", "");
+
+        assertRecovers();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "echo cannot move main to $3 in request $$;"})
     void failsNothingWhileUpdateHookBlocksBranch(String output) throws IOException {
         queue.remote.installHook(

@@ -24,6 +24,12 @@ final class HookCheck {
     /** Matches commit ids, request ids, counts and times, which differ between two refusals for one cause. */
     private static final Pattern VARIABLE_WORD = Pattern.compile("\\b([0-9a-fA-F]{4,}|\\w*\\d\\w*)\\b");
 
+    /**
+     * Whether each further push has the landing's commits or the empty one. A token bucket at a steady rate of pushes cannot
+     * both accept two in a row and decline two in a row.
+     */
+    private static final List<Boolean> PUSHES_LANDING = List.of(false, true, true, false);
+
     private final Mirror mirror;
     private final CommitWriter writer;
 
@@ -34,15 +40,30 @@ final class HookCheck {
 
     /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
     boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
-        if (namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit())) {
-            return false;
-        }
         List<String> tip = mirror.getGit()
                 .runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
                 .splitFields();
         String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
         String commit =
                 writer.writeCommit(tip.get(0), List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+        PushRefusal check = runHooks(commit, branchRef);
+        if (!check.isRejectedByRemote() || namesGeneralCause(check, commit + "^!") || isSameRefusal(check, refusal)) {
+            return false;
+        }
+        if (!namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit())) {
+            return true;
+        }
+        // The wording suggests a rate limit, which would accept and decline pushes whatever their commits are.
+        boolean followsCommits = !check.isDeclinedByHook();
+        for (int index = 0; followsCommits && index < PUSHES_LANDING.size(); index++) {
+            followsCommits = PUSHES_LANDING.get(index)
+                    ? isSameRefusal(runHooks(intent.getTipCommit(), branchRef), refusal)
+                    : isSameRefusal(runHooks(commit, branchRef), check);
+        }
+        return followsCommits;
+    }
+
+    private PushRefusal runHooks(String commit, String branchRef) throws GitException {
         GitResult push = mirror.pushRefs(
                 List.of(
                         "--atomic",
@@ -50,10 +71,11 @@ final class HookCheck {
                         commit + ":" + CONFLICTING_REF,
                         commit + ":" + CONFLICTING_REF + "/conflict"),
                 GitIntentRemote.PUSH_TIMEOUT);
-        PushRefusal check = PushRefusal.fromPush(push, branchRef);
-        return check.isRejectedByRemote()
-                && !namesGeneralCause(check, commit + "^!")
-                && !maskVariableWords(check).equals(maskVariableWords(refusal));
+        return PushRefusal.fromPush(push, branchRef);
+    }
+
+    private static boolean isSameRefusal(PushRefusal first, PushRefusal second) {
+        return maskVariableWords(first).equals(maskVariableWords(second));
     }
 
     /** Ignores a phrase that the hook may have quoted from a message, path or line of the commits in {@code range}. */

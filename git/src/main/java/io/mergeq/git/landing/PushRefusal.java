@@ -16,7 +16,7 @@ record PushRefusal(String status, List<String> remoteLines) {
     private static final int MAX_MESSAGE_LENGTH = 2_000;
     private static final String REMOTE_PREFIX = "remote: ";
 
-    /** A rate limit may decline one push and accept the next, so its message is the only evidence. */
+    /** A rate limit may decline one push and accept the next, so these phrases call for more evidence. */
     private static final Pattern GENERAL_CAUSE = Pattern.compile(
             "rate[ -]limit(ed|ing|s)?\\b(?![-./]\\w)|too many requests|try again later|retry later|temporarily"
                     + "|protected branch|not allowed to push",

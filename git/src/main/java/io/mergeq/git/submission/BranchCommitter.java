@@ -8,6 +8,7 @@ import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.targets.GraphEdit;
 import java.util.List;
 import java.util.Objects;
@@ -24,14 +25,16 @@ final class BranchCommitter {
 
     private final SubmissionQueue queue;
     private final PendingBranches pending;
+    private final CommitOptions commitOptions;
     private final int maxTargetCount;
 
     /** Keeps the retries of this coordinator from invalidating one another. */
     private final ReentrantLock retryLock = new ReentrantLock(true);
 
-    BranchCommitter(SubmissionQueue queue, PendingBranches pending, int maxTargetCount) {
+    BranchCommitter(SubmissionQueue queue, PendingBranches pending, CommitOptions commitOptions, int maxTargetCount) {
         this.queue = queue;
         this.pending = pending;
+        this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
     }
 
@@ -82,6 +85,13 @@ final class BranchCommitter {
                 AcceptedBranch.indexImpacts(landed.getLaterChanges()).entrySet());
         AcceptedBranch change = analyzed.createChange(
                 Iterables.filter(earlierChanges, entry -> !entry.getKey().equals(previousId)), maxTargetCount);
+        // Git never merges a reverted merge again, and an older coordinator would land another tree than workers build.
+        if (!commitOptions.mergesCommits() && state.rulesVersion() >= RulesVersion.V3) {
+            change = new AcceptedBranch(
+                    change.spec(),
+                    change.change().withStackParent(analyzed.stack().findStackParent()),
+                    change.analysis());
+        }
         GraphEdit edit = change.analysis().graphEdit();
         boolean conflictsWithAll = state.rulesVersion() < RulesVersion.V2
                 || edit.unknown()

@@ -73,6 +73,7 @@ record BranchStack(
                 baseCommits,
                 findTips(branch, List.of(), Sets.difference(inheritedIds, baseIds)),
                 landed.findSquashedBases(baseCommits, commitIds),
+                null,
                 "",
                 "",
                 "");
@@ -97,6 +98,19 @@ record BranchStack(
     @Nullable
     ChangeId findParentId() {
         return ancestors.isEmpty() ? null : ancestors.get(ancestors.size() - 1).getId();
+    }
+
+    /** Returns the value of {@link GitChange#stackParent}. */
+    GitChange.@Nullable StackParent findStackParent() {
+        ChangeId parentId = findParentId();
+        Set<String> ancestorCommits = collectOwnCommits(ancestors.stream());
+        return parentId == null
+                ? null
+                : new GitChange.StackParent(
+                        parentId,
+                        change.baseCommits().stream()
+                                .filter(ancestorCommits::contains)
+                                .toList());
     }
 
     @Nullable

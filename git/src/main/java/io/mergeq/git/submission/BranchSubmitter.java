@@ -62,7 +62,7 @@ public final class BranchSubmitter {
         this.targets = targets;
         this.queue = queue;
         this.pending = new PendingBranches(queue);
-        this.committer = new BranchCommitter(queue, pending, maxTargetCount);
+        this.committer = new BranchCommitter(queue, pending, commitOptions, maxTargetCount);
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
