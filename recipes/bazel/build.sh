@@ -12,5 +12,29 @@ else
     # The list can name targets that this tree lacks. Status 1 means that none remains.
     grep -Fxf "$MERGEQ_TARGETS_FILE" "$directory/rules" >"$directory/selected" || exit $(($? != 1))
 fi
-# Status 4 means that the targets were built and none of them is a test.
-bazel test "$@" --test_output=errors --skip_incompatible_explicit_targets --target_pattern_file="$directory/selected" || [ $? -eq 4 ]
+# In a check of the mainline, a cached pass would hide a test that its environment has broken.
+[ -n "${MERGEQ_CHANGE_ID-unset}" ] || set -- "$@" --nocache_test_results
+status=0
+bazel test "$@" --keep_going --test_output=errors --skip_incompatible_explicit_targets \
+    --build_event_json_file="$directory/events" --target_pattern_file="$directory/selected" || status=$?
+case $status in
+    # Status 4 means that the targets were built and none of them is a test.
+    0 | 4) exit 0 ;;
+    1 | 3) python3 - "$directory/events" >>"${MERGEQ_FAILED_TARGETS_FILE:-/dev/null}" <<'END' ;;
+import json, sys
+
+labels = set()
+for event in map(json.loads, open(sys.argv[1], encoding="utf-8")):
+    (kind, subject), = event["id"].items()
+    if kind == "testSummary":
+        failed = event.get("testSummary", {}).get("overallStatus") in ("FAILED", "TIMEOUT", "FAILED_TO_BUILD")
+    elif kind in ("targetConfigured", "targetCompleted") and "aborted" in event:
+        failed = event["aborted"].get("reason") in ("LOADING_FAILURE", "ANALYSIS_FAILURE")
+    else:
+        failed = kind == "targetCompleted" and not event["completed"].get("success")
+    if failed:
+        labels.add(subject["label"].lstrip("@"))
+sys.stdout.buffer.write("".join(label + "\n" for label in sorted(labels)).encode())
+END
+esac
+exit $status

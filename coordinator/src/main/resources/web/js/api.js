@@ -29,6 +29,8 @@ export async function sendRequest(path, { parameters, body, token = null } = {})
     response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
       ...(body && { method: "POST", body: JSON.stringify(body) }),
       headers: token ? { Authorization: `Bearer ${token}` } : {},
+      // A sign-out must complete even if the tab is closed right after it.
+      keepalive: path === "v1/sign-out",
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
     responseBody = await response.json();

@@ -1,6 +1,6 @@
 // Routing and polling. A view is { title, element, fetchData(), renderData(data), renderOutage?(coordinators) }.
 
-import { getJson } from "./api.js";
+import { getJson, sendRequest } from "./api.js";
 import { closeDialog, showNotification } from "./dialogs.js";
 import { formatChangePath, formatSentence } from "./format.js";
 import { getSessionToken, setSessionToken } from "./session.js";
@@ -122,7 +122,19 @@ async function handleNavigation() {
   refreshPage();
 }
 
-document.querySelector("#sign-out").onclick = () => setSessionToken(null);
+/** Forgets the session at once, and asks the cluster to refuse any copy of it. */
+async function signOut() {
+  const token = getSessionToken();
+  const revocation = sendRequest("v1/sign-out", { body: {}, token });
+  setSessionToken(null);
+  await revocation.catch((error) => {
+    if (error.code !== "unauthenticated") {
+      showNotification("failed", formatSentence(`a copy of the session may still be valid: ${error.message}`));
+    }
+  });
+}
+
+document.querySelector("#sign-out").onclick = signOut;
 addEventListener("hashchange", handleNavigation);
 addEventListener("refresh", refreshPage);
 addEventListener("sessionchange", () => {

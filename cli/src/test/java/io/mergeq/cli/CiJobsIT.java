@@ -66,6 +66,7 @@ class CiJobsIT {
             List<String> tickets = Files.readAllLines(ticketsFile);
             assertThat(cluster.createClient().getQueueSummary().runningBuildCount())
                     .isEqualTo(BUDGET);
+            assertThat(runJobWithoutSandbox(tickets.get(0))).contains("no sandbox is available");
             CommandProcess firstJob = startJob(tickets.get(0), "first");
             awaitStartCount(1);
 
@@ -149,6 +150,19 @@ class CiJobsIT {
         ProcessCluster.waitUntil(
                 count + " started builds",
                 () -> Files.readAllLines(signals.resolve("runs")).size() >= count);
+    }
+
+    /** Returns the job's error output. The job must leave {@code ticket} unused. */
+    private String runJobWithoutSandbox(String ticket) throws IOException {
+        Path program = Files.createDirectory(directory.resolve("bin")).resolve("bwrap");
+        assertThat(Files.writeString(program, "#!/bin/sh\nexit 1\n").toFile().setExecutable(true))
+                .isTrue();
+        Map<String, String> environment =
+                Map.of("MERGEQ_TICKET", ticket, "PATH", program.getParent() + ":" + System.getenv("PATH"));
+        return CommandProcess.startMergeq(environment, "job", "--config", jobConfigFile)
+                .waitForResult()
+                .assertExitStatus(ExitStatus.USAGE_ERROR)
+                .standardError();
     }
 
     private CommandProcess startJob(String ticket, String name) {

@@ -18,6 +18,7 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.CoordinatorMessageCodec;
@@ -26,6 +27,7 @@ import io.mergeq.protocol.session.WorkerMessageCodec;
 import io.mergeq.protocol.session.WorkerServiceGrpc;
 import io.mergeq.protocol.transport.ChannelFactory;
 import io.mergeq.protocol.transport.RpcAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,19 +80,55 @@ class WorkerCredentialsIT {
         }
     }
 
+    @Test
+    void onlyItsOwnWorkerStoresTheLogOfAFinishedBuild() {
+        try (ProcessCluster cluster = ProcessCluster.start(root, "--coordinators=1", "--workers=2", "--budget=1")) {
+            cluster.runCommand("submit", "--id=change", "--targets=a", "--duration-s=1", "--wait")
+                    .assertSuccess();
+            String owner =
+                    cluster.createClient().getChange("change").builds().get(0).worker();
+            CommandProcess.runMergeq("cluster", "add-worker", "--data-dir", root, "--ci", "ci")
+                    .assertSuccess();
+            cluster.killAllNodes();
+            cluster.restartStoppedNodes();
+
+            for (String name : List.of("workers/ci", owner.equals("worker-1") ? "worker-2" : "worker-1")) {
+                assertThatThrownBy(() -> storeFirstLog(WorkerConfig.load(root.resolve(name + "/worker.yaml")), name))
+                        .hasMessageContaining("does not belong to this worker");
+            }
+            storeFirstLog(WorkerConfig.load(root.resolve(owner + "/worker.yaml")), "the real log");
+
+            assertThat(cluster.runCommand("logs", "--build=b1").standardOutput())
+                    .contains("the real log");
+        }
+    }
+
+    private static void storeFirstLog(WorkerConfig config, String text) {
+        ManagedChannel channel = createChannel(config);
+        try {
+            assertThat(LogUploadServiceGrpc.newBlockingStub(channel)
+                            .storeLog(BuildLogProto.StoreLogRequest.newBuilder()
+                                    .setBuildId(1)
+                                    .setGzipContent(LogCompression.compressLog(text.getBytes(StandardCharsets.UTF_8)))
+                                    .build()))
+                    .isNotNull();
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    private static ManagedChannel createChannel(WorkerConfig config) {
+        return new ChannelFactory(config.clusterId(), config.token().value(), null)
+                .createChannel(new RpcAddress(
+                        HostPort.LOOPBACK_HOST, config.coordinators().get(0).port()));
+    }
+
     /** Returns once the coordinator has handled all of them. */
     private static void sendRequestsAboutFirstBuild(WorkerConfig config, SessionId session)
             throws InterruptedException {
-        ManagedChannel channel = new ChannelFactory(
-                        config.clusterId(), config.token().value(), null)
-                .createChannel(new RpcAddress(
-                        HostPort.LOOPBACK_HOST, config.coordinators().get(0).port()));
+        ManagedChannel channel = createChannel(config);
         try {
-            assertThatThrownBy(() -> LogUploadServiceGrpc.newBlockingStub(channel)
-                            .storeLog(BuildLogProto.StoreLogRequest.newBuilder()
-                                    .setBuildId(1)
-                                    .build()))
-                    .hasMessageContaining("does not belong to this worker");
+            assertThatThrownBy(() -> storeFirstLog(config, "")).hasMessageContaining("does not belong to this worker");
             var call = WorkerServiceGrpc.newBlockingV2Stub(channel).connect();
             SessionId ownSession = new SessionId(WorkerCredential.createSessionId(config.name()));
             for (WorkerMessage message : List.of(

@@ -7,6 +7,7 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.coordinator.auth.ClusterRevocations;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
@@ -121,10 +122,18 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService())::close);
         BuildLogReader logs =
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
+        ClusterRevocations revocations = ClusterRevocations.open(config.dataDirectory(), transport);
+        addCloseAction(revocations::close);
         transport.start();
         Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store);
-        addCloseAction(HttpServer.start(
-                config, controller.getQueueService(), log.getMembershipService(), logs, repository)::close);
+        addCloseAction(
+                HttpServer.start(
+                                config,
+                                controller.getQueueService(),
+                                log.getMembershipService(),
+                                logs,
+                                revocations,
+                                repository)::close);
     }
 
     private Optional<RepositoryServices> openRepository(

@@ -7,7 +7,12 @@ import java.util.regex.Pattern;
 
 /** Keeps credentials that can push away from workers. */
 public final class PushAccessCheck {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    /** Errors of curl and ssh that are no verdict on the credential. An HTTP status below 408 is one. */
+    private static final Pattern UNANSWERED_ERROR = Pattern.compile(
+            "unable to access(?!.*returned error: 40[0-7])|(?m)^(ssh|kex_exchange_identification): |Connection (closed|reset|timed out)");
+
     private static final Pattern HTTP_CREDENTIALS = Pattern.compile("^(https?://)[^/@]*@");
 
     /** A path, {@code file://} and {@code git://} involve no credential. */
@@ -22,22 +27,23 @@ public final class PushAccessCheck {
 
     /**
      * Returns whether a worker that fetches from {@code url} holds a credential that can push. It asks with a dry run,
-     * which changes nothing. A remote that does not answer counts as refusing.
+     * which changes nothing.
      *
      * @param checksAccount whether the account's SSH keys and credential helpers count too. They cannot where the worker
      *     shares its account with a coordinator
+     * @throws GitException if the remote neither accepts nor refuses the push
      */
     public static boolean hasPushCredential(String url, boolean checksAccount) throws IOException {
         if (UNAUTHENTICATED_URL.matcher(url).lookingAt()
                 || (!checksAccount && removeCredentials(url).equals(url))) {
             return false;
         }
-        try {
-            List<String> arguments = List.of("--dry-run", ":refs/mergeq/push-access-check");
-            return RemoteQuery.queryRemote(
-                    url, mirror -> mirror.pushRefs(arguments, TIMEOUT).exitStatus() == 0);
-        } catch (GitException e) {
-            return false;
+        List<String> arguments = List.of("--dry-run", ":refs/mergeq/push-access-check");
+        GitResult push = RemoteQuery.queryRemote(url, mirror -> mirror.pushRefs(arguments, TIMEOUT));
+        if (push.exitStatus() != 0
+                && UNANSWERED_ERROR.matcher(push.errorOutput()).find()) {
+            throw push.toException();
         }
+        return push.exitStatus() == 0;
     }
 }

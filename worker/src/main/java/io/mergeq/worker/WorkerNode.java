@@ -1,12 +1,8 @@
 package io.mergeq.worker;
 
 import com.google.common.io.Closer;
-import io.mergeq.config.BuildConfig;
-import io.mergeq.config.ConfigException;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.core.ledger.SessionId;
-import io.mergeq.git.Git;
-import io.mergeq.git.PushAccessCheck;
 import io.mergeq.loop.ThreadEventLoop;
 import io.mergeq.worker.command.CommandBuildExecutor;
 import java.io.IOException;
@@ -65,7 +61,7 @@ public final class WorkerNode implements AutoCloseable {
      */
     public static WorkerNode start(WorkerConfig config) throws IOException {
         Files.createDirectories(config.dataDirectory());
-        refusePushCredential(config);
+        WorkerChecks.refusePushCredential(config);
         SessionFile sessionFile = new SessionFile(config.dataDirectory(), config.name());
         WorkerNode node = new WorkerNode(config, sessionFile::createSessionId, Optional.empty());
         node.loop.execute(() -> {
@@ -75,9 +71,8 @@ public final class WorkerNode implements AutoCloseable {
         return node;
     }
 
-    /** Starts the worker of a CI job, with a configuration from {@link JobClaimClient}. */
+    /** Starts the worker of a CI job, which has passed {@link WorkerChecks#checkJob}, with a configuration from {@link JobClaimClient}. */
     public static WorkerNode startJob(WorkerConfig config, JobLimits limits) throws IOException {
-        refusePushCredential(config);
         WorkerNode node =
                 new WorkerNode(config, () -> JobClaimClient.getSessionId(config.token()), Optional.of(limits));
         node.loop.execute(() -> {
@@ -107,16 +102,6 @@ public final class WorkerNode implements AutoCloseable {
             loop.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private static void refusePushCredential(WorkerConfig config) throws IOException {
-        Optional<String> url = config.build().map(BuildConfig::repositoryUrl);
-        if (url.isPresent()
-                && PushAccessCheck.hasPushCredential(
-                        url.get(), /* checksAccount= */ !config.hasOnlyLocalCoordinators())) {
-            throw new ConfigException("this worker can push to " + Git.redactCredentials(url.get())
-                    + "; give build.repository_url and the worker's account only a read-only token or deploy key");
         }
     }
 

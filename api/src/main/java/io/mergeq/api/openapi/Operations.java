@@ -26,6 +26,7 @@ import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
+import io.mergeq.api.RevokedSession;
 import io.mergeq.api.SessionToken;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
@@ -115,6 +116,12 @@ final class Operations {
                     "Create the single-use code of a sign-in link",
                     null,
                     SignInCode.class),
+            createPost(
+                    "/v1/sign-out",
+                    "signOut",
+                    "End the token's session on every coordinator",
+                    null,
+                    RevokedSession.class),
             createPost(
                     "/auth/redeem",
                     "redeemSignInCode",

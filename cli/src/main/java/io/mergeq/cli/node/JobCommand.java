@@ -6,6 +6,7 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.worker.JobClaimClient;
 import io.mergeq.worker.JobLimits;
+import io.mergeq.worker.WorkerChecks;
 import io.mergeq.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,25 +56,30 @@ public final class JobCommand implements Callable<Integer> {
                     ExitStatus.USAGE_ERROR,
                     "the environment variable " + TICKET_VARIABLE + " must hold the ticket from the launcher");
         }
-        Optional<WorkerConfig> claimed =
-                JobClaimClient.claimSession(WorkerConfig.load(runner.getConfigFile()), ticket, url);
+        WorkerConfig stored = WorkerConfig.load(runner.getConfigFile());
+        // Concurrent jobs on one machine take different subdirectories, and later jobs reuse their mirrors and caches.
+        for (int index = 0; ; index++) {
+            Path directory = runner.resolveDataDirectory(stored.dataDirectory()).resolve(Integer.toString(index));
+            Optional<ProcessLock> lock = ProcessLock.tryAcquire(directory);
+            if (lock.isPresent()) {
+                try (ProcessLock heldLock = lock.get()) {
+                    return runJob(stored.withDataDirectory(directory), ticket, heldLock);
+                }
+            }
+        }
+    }
+
+    private int runJob(WorkerConfig config, String ticket, ProcessLock lock) throws IOException, InterruptedException {
+        WorkerChecks.checkJob(config);
+        Optional<WorkerConfig> claimed = JobClaimClient.claimSession(config, ticket, url);
         if (claimed.isEmpty()) {
             LoggerFactory.getLogger(JobCommand.class)
                     .info("Exiting without a build: the ticket has been used or withdrawn");
             return ExitStatus.SUCCESS;
         }
-        // Concurrent jobs on one machine take different subdirectories, and later jobs reuse their mirrors and caches.
-        for (int index = 0; ; index++) {
-            Path directory =
-                    runner.resolveDataDirectory(claimed.get().dataDirectory()).resolve(Integer.toString(index));
-            Optional<ProcessLock> lock = ProcessLock.tryAcquire(directory);
-            if (lock.isPresent()) {
-                return runner.runNode(lock.get(), () -> {
-                    WorkerNode node = WorkerNode.startJob(
-                            claimed.get().withDataDirectory(directory), new JobLimits(idleTimeout, maxAge));
-                    return new NodeRunner.RunningNode(node.getTermination(), node::close);
-                });
-            }
-        }
+        return runner.runNode(lock, () -> {
+            WorkerNode node = WorkerNode.startJob(claimed.get(), new JobLimits(idleTimeout, maxAge));
+            return new NodeRunner.RunningNode(node.getTermination(), node::close);
+        });
     }
 }

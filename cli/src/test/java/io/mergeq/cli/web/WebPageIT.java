@@ -146,7 +146,14 @@ class WebPageIT {
     @Test
     void signsInOnlyWithAValidToken() {
         assertThat(browser.driver.getCurrentUrl()).doesNotContain("sign-in");
+        Object session = browser.driver.executeScript("return localStorage.getItem('mergeq.token')");
         browser.clickElement("Sign out");
+        ProcessCluster.waitUntil(
+                "the refusal of the session's copy",
+                () -> Long.valueOf(401)
+                        .equals(browser.driver.executeScript(
+                                "return fetch('v1/user', {headers: {Authorization: 'Bearer ' + arguments[0]}}).then(r => r.status)",
+                                session)));
 
         browser.enterText("[type=password]", "invalid\n");
         browser.waitForText(".error", "belongs to no user");

@@ -15,29 +15,52 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     public static final Duration SESSION_LIFETIME = Duration.ofDays(7);
 
+    private static final Duration REVOCATION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration DIAGNOSTIC_REVOCATION_TIMEOUT = Duration.ofMillis(500);
+
+    private final SessionRevocations revocations;
     private final Credentials credentials;
     private final SessionCipher cipher;
     private final InstantSource clock;
 
-    public Authenticator(Credentials credentials, InstantSource clock) {
+    public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
+        this.revocations = revocations;
         this.credentials = credentials;
         this.cipher = new SessionCipher(credentials.peerToken());
         this.clock = clock;
     }
 
-    /** Returns the user of {@code token}, or throws {@link ErrorCode#UNAUTHENTICATED}. */
+    /**
+     * Returns the user of {@code token}, or throws {@link ErrorCode#UNAUTHENTICATED}. For a session, it throws
+     * {@link ErrorCode#UNAVAILABLE} unless a majority of the coordinators confirms that its user has not signed out.
+     */
     public Identity authenticateToken(String token) {
-        if (!isSessionToken(token)) {
-            return identifyUser(credentials.findUser(token).orElse(null));
+        identifyToken(token);
+        if (isSessionToken(token) && !revocations.awaitCurrentState(REVOCATION_TIMEOUT)) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "no quorum of coordinators answered to verify the session");
         }
-        Session session = cipher.decryptSession(token)
-                .filter(decrypted -> clock.millis() < decrypted.expiresAtMs())
-                .orElseThrow(() -> new ApiException(
-                        ErrorCode.UNAUTHENTICATED,
-                        "the session has expired or belongs to another cluster; sign in again"));
-        return session.tokenHash() == null
-                ? session.identity()
-                : identifyUser(credentials.users().getUsersByTokenHash().get(new TokenHash(session.tokenHash())));
+        return identifyToken(token);
+    }
+
+    /** Like {@link #authenticateToken}, for a request that helps to diagnose the loss of the quorum and so cannot need one. */
+    public Identity authenticateWithoutQuorum(String token) {
+        identifyToken(token);
+        if (isSessionToken(token)) {
+            revocations.awaitCurrentState(DIAGNOSTIC_REVOCATION_TIMEOUT);
+        }
+        return identifyToken(token);
+    }
+
+    /** Ends the session of {@code token}, and returns its expiry. Repeating it completes a sign-out that found no quorum. */
+    public long revokeSession(String token) {
+        if (!isSessionToken(token)) {
+            identifyToken(token);
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST, "the token is permanent and has no session; an operator can revoke it");
+        }
+        long expiresAtMs = decryptSession(token).expiresAtMs();
+        revocations.revokeSession(SessionCipher.getSessionId(token), expiresAtMs);
+        return expiresAtMs;
     }
 
     /** Returns the token of a session for {@code identity}, which the caller has verified and the users file need not list. */
@@ -47,11 +70,32 @@ public final class Authenticator {
 
     /** Returns the token of a session for the user of {@code token}. A session yields itself, so it cannot be prolonged. */
     public String exchangeToken(String token) {
-        Identity identity = authenticateToken(token);
+        Identity identity = identifyToken(token);
         return isSessionToken(token)
                 ? token
                 : cipher.encryptSession(new Session(
                         identity, new Token(token).computeHash().hex(), clock.millis() + SESSION_LIFETIME.toMillis()));
+    }
+
+    private Identity identifyToken(String token) {
+        if (!isSessionToken(token)) {
+            return identifyUser(credentials.findUser(token).orElse(null));
+        }
+        Session session = decryptSession(token);
+        if (revocations.isRevoked(SessionCipher.getSessionId(token))) {
+            throw new ApiException(ErrorCode.UNAUTHENTICATED, "the session was signed out; sign in again");
+        }
+        return session.tokenHash() == null
+                ? session.identity()
+                : identifyUser(credentials.users().getUsersByTokenHash().get(new TokenHash(session.tokenHash())));
+    }
+
+    private Session decryptSession(String token) {
+        return cipher.decryptSession(token)
+                .filter(decrypted -> clock.millis() < decrypted.expiresAtMs())
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.UNAUTHENTICATED,
+                        "the session has expired or belongs to another cluster; sign in again"));
     }
 
     private static Identity identifyUser(@Nullable User user) {

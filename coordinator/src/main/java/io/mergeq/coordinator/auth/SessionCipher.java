@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts sessions to and from tokens with AES-GCM. The key follows from the peer token, so every coordinator accepts
- * the tokens of the others without shared state or a quorum.
+ * the tokens of the others.
  */
 final class SessionCipher {
     /** Names the format's version. */
@@ -59,10 +60,15 @@ final class SessionCipher {
         }
     }
 
+    /** Returns the id of a valid token's session: its nonce. Several encodings of a token are valid, so its text is no id. */
+    static String getSessionId(String token) {
+        return HexFormat.of().formatHex(decodeToken(token), 0, NONCE_BYTES);
+    }
+
     /** Returns empty unless a coordinator of this cluster created {@code token}, which starts with {@link #TOKEN_PREFIX}. */
     Optional<Session> decryptSession(String token) {
         try {
-            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length()));
+            byte[] bytes = decodeToken(token);
             if (bytes.length < NONCE_BYTES + TAG_BITS / Byte.SIZE) {
                 return Optional.empty();
             }
@@ -72,6 +78,10 @@ final class SessionCipher {
         } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
             return Optional.empty();
         }
+    }
+
+    private static byte[] decodeToken(String token) {
+        return Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length()));
     }
 
     private Cipher createCipher(int mode, byte[] nonce) throws GeneralSecurityException {

@@ -18,6 +18,7 @@ import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** One request. An accessor throws an {@link ApiException} that names an invalid parameter. */
 final class ApiCall {
     private static final String BEARER_PREFIX = "Bearer ";
+
+    /** What the web page needs to show that the quorum is lost. */
+    private static final Set<String> DIAGNOSTIC_ROUTES =
+            Set.of("GET /v1/user", "GET /v1/coordinators", "POST /v1/sessions", "POST /v1/sign-in-codes");
 
     private final Context context;
     private final Authenticator authenticator;
@@ -40,7 +45,9 @@ final class ApiCall {
 
     /** Identifies the user, or throws if the token is not valid now. */
     void authenticateUser() {
-        user = authenticator.authenticateToken(getToken());
+        user = DIAGNOSTIC_ROUTES.contains(context.method() + " " + context.path())
+                ? authenticator.authenticateWithoutQuorum(getToken())
+                : authenticator.authenticateToken(getToken());
     }
 
     String getToken() {

@@ -13,6 +13,7 @@ import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.RepositoryServices;
 import io.mergeq.coordinator.auth.Authenticator;
+import io.mergeq.coordinator.auth.SessionRevocations;
 import io.mergeq.coordinator.auth.SignInLinks;
 import io.mergeq.coordinator.backup.BackupWriter;
 import io.mergeq.coordinator.logs.BuildLogReader;
@@ -43,6 +44,7 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             BuildLogReader logs,
+            SessionRevocations revocations,
             Optional<RepositoryServices> repository) {
         watcher = EventWatcher.start(service);
         reads = new ReadExecutor(service);
@@ -51,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
-            registerRoutes(settings.routes, config, service, members, logs, repository);
+            registerRoutes(settings.routes, config, service, members, logs, revocations, repository);
         });
     }
 
@@ -61,8 +63,9 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             BuildLogReader logs,
+            SessionRevocations revocations,
             Optional<RepositoryServices> repository) {
-        HttpServer server = new HttpServer(config, service, members, logs, repository);
+        HttpServer server = new HttpServer(config, service, members, logs, revocations, repository);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -102,9 +105,10 @@ public final class HttpServer implements AutoCloseable {
             QueueService service,
             MembershipService members,
             BuildLogReader logs,
+            SessionRevocations revocations,
             Optional<RepositoryServices> repository) {
         Clock clock = Clock.systemUTC();
-        Authenticator authenticator = new Authenticator(config.credentials(), clock);
+        Authenticator authenticator = new Authenticator(config.credentials(), revocations, clock);
         ApiRouter router = new ApiRouter(
                 routes,
                 authenticator,

@@ -48,9 +48,10 @@ public final class ClusterLogStore implements BuildLogReader {
             Path dataDirectory, NodeTransport transport, WorkerAuthenticator workers, QueueService service)
             throws IOException {
         LocalLogStore localStore = new LocalLogStore(dataDirectory, MAX_FAILED_LOG_BYTES, MAX_OTHER_LOG_BYTES);
-        LiveLogEndpoint liveLogs = new LiveLogEndpoint(service);
+        BuildOwnership ownership = new BuildOwnership(service);
+        LiveLogEndpoint liveLogs = new LiveLogEndpoint(ownership);
         workers.addService(liveLogs);
-        workers.addService(new LogUploadEndpoint(localStore, service));
+        workers.addService(new LogUploadEndpoint(localStore, ownership));
         transport.addPeerService(new LogReadEndpoint(localStore));
         return new ClusterLogStore(service, liveLogs, localStore, transport);
     }

@@ -3,7 +3,6 @@ package io.mergeq.coordinator.logs;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogMessage;
 import io.mergeq.protocol.logs.BuildLogProto.LiveLogRequest;
@@ -22,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class LiveLogEndpoint extends LiveLogServiceGrpc.LiveLogServiceImplBase {
     private static final long READ_TIMEOUT_MS = 1_000;
 
-    private final QueueService service;
+    private final BuildOwnership ownership;
     private final Map<BuildId, LogStream> streams = new ConcurrentHashMap<>();
 
-    LiveLogEndpoint(QueueService service) {
-        this.service = service;
+    LiveLogEndpoint(BuildOwnership ownership) {
+        this.ownership = ownership;
     }
 
     @Override
@@ -88,7 +87,7 @@ final class LiveLogEndpoint extends LiveLogServiceGrpc.LiveLogServiceImplBase {
 
         private void registerStream(BuildId id) {
             try {
-                if (BuildOwnership.findForCaller(service, id) == BuildOwnership.OWNED) {
+                if (ownership.findCallerRelation(id) == BuildOwnership.Relation.OWNS_RUNNING_BUILD) {
                     streams.put(id, this);
                 } else {
                     requests.onCompleted();

@@ -3,7 +3,6 @@ package io.mergeq.coordinator.logs;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
-import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
@@ -21,12 +20,12 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
     private static final int MAX_CONCURRENT_UPLOADS = 64;
 
     private final LocalLogStore store;
-    private final QueueService service;
+    private final BuildOwnership ownership;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_UPLOADS);
 
-    LogUploadEndpoint(LocalLogStore store, QueueService service) {
+    LogUploadEndpoint(LocalLogStore store, BuildOwnership ownership) {
         this.store = store;
-        this.service = service;
+        this.ownership = ownership;
     }
 
     @Override
@@ -50,10 +49,11 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
         }
         BuildId build = new BuildId(request.getBuildId());
         try {
-            BuildOwnership ownership = BuildOwnership.findForCaller(service, build);
-            if (ownership == BuildOwnership.FOREIGN) {
+            BuildOwnership.Relation relation = ownership.findCallerRelation(build);
+            if (relation == BuildOwnership.Relation.NONE) {
                 return Status.PERMISSION_DENIED.withDescription("build " + build + " does not belong to this worker");
-            } else if (ownership == BuildOwnership.OWNED || store.findLog(build).isEmpty()) {
+            } else if (relation == BuildOwnership.Relation.OWNS_RUNNING_BUILD
+                    || store.findLog(build).isEmpty()) {
                 store.storeLog(
                         build,
                         request.getBuildFailed(),

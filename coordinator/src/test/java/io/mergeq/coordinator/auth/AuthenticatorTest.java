@@ -13,6 +13,7 @@ import io.mergeq.config.User;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -39,6 +40,21 @@ class AuthenticatorTest {
         String exchanged = authenticator.exchangeToken(session);
         now = now.plus(Duration.ofMinutes(1));
         assertUnauthenticated(() -> authenticator.authenticateToken(exchanged));
+    }
+
+    @Test
+    void signOutEndsEveryEncodingOfOneSession() {
+        for (String name : List.of("a", "ab", "abc")) {
+            String session = authenticator.issueSession(new Identity(name, Role.ADMINISTRATOR), Duration.ofHours(1));
+            String padded =
+                    session + "=".repeat(Math.floorMod(SessionCipher.TOKEN_PREFIX.length() - session.length(), 4));
+            assertThat(authenticator.authenticateToken(padded).name()).isEqualTo(name);
+
+            authenticator.revokeSession(session);
+
+            assertUnauthenticated(() -> authenticator.authenticateToken(session));
+            assertUnauthenticated(() -> authenticator.exchangeToken(padded));
+        }
     }
 
     @Test
@@ -74,7 +90,8 @@ class AuthenticatorTest {
     }
 
     private Authenticator createAuthenticator(Token key) {
-        return new Authenticator(new Credentials(key, Optional.empty(), () -> users, Map::of), () -> now);
+        return new Authenticator(
+                new Credentials(key, Optional.empty(), () -> users, Map::of), new InMemoryRevocations(), () -> now);
     }
 
     private static void assertUnauthenticated(Runnable call) {

@@ -33,9 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A new route needs an entry in {@code io.mergeq.api.openapi.Operations}, and a request in this test. */
 class OpenApiTest {
-    /** The operations that need a repository, a worker or a single-use code to succeed. Only their refusal is exercised here. */
+    /** The operations that need a repository, a worker, a session or a single-use code to succeed. Only their refusal is exercised here. */
     private static final Set<String> REFUSED_OPERATIONS =
-            Set.of("POST /v1/branch-submissions", "GET /v1/builds/{id}/log", "POST /auth/redeem");
+            Set.of("POST /v1/branch-submissions", "GET /v1/builds/{id}/log", "POST /auth/redeem", "POST /v1/sign-out");
 
     @AutoClose
     private ServerFixture server;
@@ -101,6 +101,7 @@ class OpenApiTest {
                 .isEqualTo(403);
         checkExchange("POST /v1/sessions", "", 200);
         checkExchange("POST /v1/sign-in-codes", "", 200);
+        checkExchange("POST /v1/sign-out", "", 400);
         checkExchange("POST /auth/redeem", "{'code':'unknown'}", 401);
         for (String operation : listOperations()) {
             if (operation.startsWith("GET ") && !operation.contains("{") && !testedOperations.contains(operation)) {

@@ -19,6 +19,7 @@ import io.mergeq.config.Limits;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
+import io.mergeq.coordinator.auth.InMemoryRevocations;
 import io.mergeq.core.command.Command;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -86,6 +87,7 @@ final class ServerFixture implements AutoCloseable {
                 service,
                 new InMemoryMembershipService(base.peers()),
                 (build, offset) -> Optional.empty(),
+                new InMemoryRevocations(),
                 Optional.empty());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");

@@ -1,5 +1,6 @@
 package io.mergeq.git.testing;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -12,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves a {@link TestRemote} on loopback through {@code git http-backend}, with basic authentication. */
 public final class GitHttpServer implements AutoCloseable {
@@ -30,6 +33,7 @@ public final class GitHttpServer implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<String> commandLines = ConcurrentHashMap.newKeySet();
     private final Set<String> userNames = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<Duration> nextDelay = new AtomicReference<>(Duration.ZERO);
     private volatile boolean passwordRevoked;
     private volatile boolean rateLimited;
 
@@ -73,6 +77,10 @@ public final class GitHttpServer implements AutoCloseable {
         passwordRevoked = revoked;
     }
 
+    public void delayNextResponse(Duration delay) {
+        nextDelay.set(delay);
+    }
+
     /** Sets whether every request gets status 429. */
     public void setRateLimited(boolean limited) {
         rateLimited = limited;
@@ -101,6 +109,7 @@ public final class GitHttpServer implements AutoCloseable {
     }
 
     private void runBackend(HttpExchange exchange) throws IOException {
+        Uninterruptibles.sleepUninterruptibly(nextDelay.getAndSet(Duration.ZERO));
         if (rateLimited) {
             exchange.sendResponseHeaders(429, -1);
             return;

@@ -12,7 +12,6 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.Mirror;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.logs.LogChunk;
-import io.mergeq.sandbox.LayeredCache;
 import io.mergeq.sandbox.Sandbox;
 import io.mergeq.worker.BuildExecutor;
 import java.io.Closeable;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -76,9 +74,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         Mirror mirror =
                 Mirror.open(dataDirectory.resolve("mirror.git"), config.repositoryUrl(), config.maxReadsPerSecond());
         this.fetchThreads = Executors.newFixedThreadPool(slotCount, createThreadFactory("mergeq-fetch-%d"));
-        List<LayeredCache> caches = IntStream.range(0, slotCount)
-                .mapToObj(index -> new LayeredCache(dataDirectory, Integer.toString(index)))
-                .toList();
+        SlotCaches caches = new SlotCaches(dataDirectory, slotCount);
         this.runner = new BuildRunner(
                 config,
                 new CommitFetcher(mirror, fetchThreads, new Random(), fetchRetryTimeout),

@@ -6,7 +6,6 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.ShellScript;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.FileTrees;
-import io.mergeq.sandbox.LayeredCache;
 import io.mergeq.sandbox.Sandbox;
 import io.mergeq.sandbox.SecretMask;
 import java.io.IOException;
@@ -30,23 +29,16 @@ final class Workspace {
     private final ProcessMarker marker;
     private final Checkout checkout;
     private final Sandbox sandbox;
-    private final List<LayeredCache> caches;
-    private final LayeredCache cache;
+    private final SlotCaches caches;
+    private final int index;
     private @Nullable CacheLayer layer;
     private boolean rerunsTests;
 
-    /** Creates the workspace whose cache is at {@code index} in {@code caches}, which lists those of all slots. */
-    Workspace(
-            Path directory,
-            ProcessMarker marker,
-            Mirror mirror,
-            Sandbox sandbox,
-            List<LayeredCache> caches,
-            int index) {
+    Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox, SlotCaches caches, int index) {
         this.directory = directory;
         this.marker = marker;
         this.caches = caches;
-        this.cache = caches.get(index);
+        this.index = index;
         this.sandbox = sandbox;
         this.checkout = new Checkout(getCheckoutDirectory(), directory.resolve("git"), mirror);
     }
@@ -97,7 +89,7 @@ final class Workspace {
 
     /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
     void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
-        layer = cache.startLayer(origins::isLanded, origins::isDependency, caches);
+        layer = caches.startLayer(index, origins);
         rerunsTests = isMainlineCheck;
         if (rerunsTests) {
             TestResultCaches.addSettings(layer);
@@ -111,7 +103,7 @@ final class Workspace {
             if (rerunsTests) {
                 TestResultCaches.removeSettings(getLayer());
             }
-            cache.retainLayer(getLayer(), origins.createOrigin());
+            caches.retainLayer(index, getLayer(), origins);
         } catch (IOException e) {
             LoggerFactory.getLogger(Workspace.class).warn("Discarding the cached files of a build: {}", e.toString());
         }

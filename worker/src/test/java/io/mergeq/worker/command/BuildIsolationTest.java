@@ -147,6 +147,27 @@ class BuildIsolationTest {
     }
 
     @Test
+    void slotsShareCompilerCacheEntriesOfLandedCodeAndDependencies() throws Exception {
+        buildAndLand("mkdir -p ~/.cache/ccache/a");
+        Change landed = createChange("touch ~/.cache/ccache/a/landed ~/other; ln -s /etc ~/.ccache");
+        Change dependency = createChange("touch ~/.cache/ccache/a/dependency");
+        runBuild(landed);
+        runBuild(dependency);
+        runBuild(createChange("touch ~/.cache/ccache/a/rejected"));
+        ExecutorFixture.StartedBuild firstSlot = fixture.startBuild(
+                mainline, createChange("touch started; sleep 600").branch());
+        ExecutorFixture.waitUntil("the start", () -> Files.exists(dataDirectory.resolve("builds/0/checkout/started")));
+        landChange(landed);
+
+        assertThat(runBuild(dependency, createChange("cd; find . ! -type d | sort")))
+                .isEqualTo("\n./.cache/ccache/a/dependency\n./.cache/ccache/a/landed\nmergeq: passed\n");
+        assertThat(runBuild(createChange("cd; find . ! -type d")))
+                .isEqualTo("\n./.cache/ccache/a/landed\nmergeq: passed\n");
+        firstSlot.control().cancelBuild();
+        assertThat(firstSlot.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
+    }
+
+    @Test
     void rejectedChangesUseBoundedSpace() throws IOException {
         for (int index = 0; index < 12; index++) {
             runBuild(createChange("touch ~/file"));

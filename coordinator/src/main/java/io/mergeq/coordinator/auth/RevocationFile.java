@@ -1,0 +1,58 @@
+package io.mergeq.coordinator.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.mergeq.api.ApiJson;
+import io.mergeq.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+
+/** This coordinator's copy of the revoked sessions. An entry is dropped once its session has expired. Thread-safe. */
+final class RevocationFile {
+    /** Names the format version. */
+    private static final String FILE_NAME = "revoked-sessions-v1.json";
+
+    private final Path file;
+    private final InstantSource clock;
+    private volatile Content content = new Content(Map.of());
+
+    /** The file's content. {@code expiresAtMs} is keyed by session id. */
+    record Content(Map<String, Long> expiresAtMs) {}
+
+    RevocationFile(Path dataDirectory, InstantSource clock) throws IOException {
+        this.file = dataDirectory.resolve(FILE_NAME);
+        this.clock = clock;
+        if (Files.exists(file)) {
+            content = ApiJson.MAPPER.readValue(file.toFile(), Content.class);
+        }
+    }
+
+    Map<String, Long> getEntries() {
+        return content.expiresAtMs();
+    }
+
+    long computeDigest() {
+        return getEntries().keySet().stream()
+                .mapToLong(id ->
+                        Hashing.farmHashFingerprint64().hashString(id, UTF_8).asLong())
+                .sum();
+    }
+
+    /** Returns once {@code additions} are synced to the disk. */
+    synchronized void addEntries(Map<String, Long> additions) throws IOException {
+        long nowMs = clock.millis();
+        Map<String, Long> entries = new HashMap<>(getEntries());
+        entries.putAll(additions);
+        entries.values().removeIf(expiresAtMs -> expiresAtMs <= nowMs);
+        if (!entries.equals(getEntries())) {
+            Content newContent = new Content(Map.copyOf(entries));
+            PrivateFiles.replaceFile(file, ApiJson.formatJson(newContent));
+            content = newContent;
+        }
+    }
+}
