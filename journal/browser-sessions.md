@@ -18,4 +18,19 @@ None was measured; the requirements decide.
 | An encrypted session token, and link codes in the issuer's memory (chosen) | No shared state. A code names its issuer, so another coordinator forwards it. A restart of the issuer invalidates its unused links |
 
 The token is encrypted, not only signed, because it holds the hash of the permanent token that started it. That hash
-makes the removal of a user end the user's sessions. The cost is that signing out does not revoke a copied session.
+makes the removal of a user end the user's sessions.
+
+## Signing out
+
+Signing out only cleared the browser's storage, so a copy of an administrator's session kept its rights for up to 7 days. Only the last
+option was built.
+
+| Option | Outcome |
+| --- | --- |
+| A command in the replicated log | It needs a rules version and a snapshot format for data that no verdict depends on |
+| A time per user, before which sessions are void | It also ends the user's other sessions, and depends on the coordinators' clocks |
+| A file on each coordinator, sent to peers when they are reachable | A coordinator that was down accepts the session until it catches up |
+| That file as a grow-only set, written to and read from a majority (chosen) | Requests share one read for 0.5 s, and a sign-out waits that long before it answers |
+
+A session is revoked by its nonce. A hash of the token would not do: Java's Base64 decoder accepts it with and without padding.
+Without a majority, a session can still read its user and the coordinators' status, which the page needs to show the outage.

@@ -29,8 +29,7 @@ Only bubblewrap was built. The others were rejected by reasoning.
 - A sandbox that fails to start exits with status 1, like a failed build. The command now creates a file first, and without it
   the build is lost instead of failed.
 
-The cache is shared by a worker's slots. One for each slot would cost its size for every slot and still carry files from one
-build to the next.
+The first version shared one writable cache among all builds. `build-caches.md` says what replaced it.
 
 ## Worker credentials
 
@@ -43,6 +42,10 @@ build to the next.
 
 Workers could have fetched through the coordinators, and then needed no repository credential. That would put the clones of 1,000
 machines, with their submodules and LFS files, on the Raft nodes. They use a read-only URL instead, checked with a dry run of a push.
+
+That check first counted a timeout of 5 s as a refusal, so a slow remote let a push credential through. It now retries until the remote
+answers. Likewise, any worker's token could store the log of a build that had released its slot, because the ledger forgets the session
+then. Refusing all late uploads would lose most logs of passed builds, so the session now comes from the recent events.
 
 The first rolling upgrade replaced the coordinators first. The old workers then lost 27 builds, because they could not read the newer
 payload of a change. Build requests now carry both forms. The documented order replaces the workers' program first, and their tokens last.
