@@ -8,11 +8,12 @@
  *
  * A leader appends one entry when it is elected, and one for each step of a joint consensus. Entries are numbered in the
  * order of their positions, so a log is a set of entries, and comparing two sets as numbers compares their positions.
- * No call has to happen, which covers lost messages and every partition. A response is counted in a later step than its
+ * No call has to happen, which covers lost messages and every partition. Any call may happen, which covers relays, because
+ * they only forward. A node below its bound may copy any more recent log. A response is counted in a later step than its
  * request, so it may come from a process that has since ended. The process REPLACED is an earlier incarnation of member 0
  * that keeps running; any call to member 0 may reach either process. A leader may demote or promote any peer at any time.
  * Pre-votes only remove behaviours, and are left out. Incarnations are explicit only for member 0; for the others,
- * restart_process applies their effect on polling rounds. RestartSimulationTest checks liveness, and the rule for a
+ * restart_process applies their effect on polling rounds. link_fault.pml and RestartSimulationTest check liveness, and the latter the rule for a
  * restarted learner, which needs five members.
  */
 // check: pass -DMAX_TERM=2 -DMAX_RESTARTS=2
@@ -26,6 +27,7 @@
 // long check: pass -DMAX_CHANGES=1 -DINITIAL_VOTERS=3 -DREPLACEMENT=1 -DMAX_TERM=2 -DMAX_RESTARTS=1
 // check: fail -DBUG_NO_GATE
 // check: fail -DBUG_VOTE_WHILE_BEHIND -DMAX_RESTARTS=1
+// check: fail -DBUG_RELAY_ANSWERS_ITSELF -DMAX_RESTARTS=1
 // check: fail -DBUG_SKIP_ONE_VOTER -DMAX_RESTARTS=1
 // check: fail -DBUG_OWN_CONFIGURATION -DMAX_CHANGES=1 -DINITIAL_VOTERS=3 -DMAX_RESTARTS=1
 // check: fail -DBUG_IGNORE_OLD_VOTERS -DMAX_CHANGES=1 -DMAX_RESTARTS=1
@@ -224,6 +226,9 @@ inline poll_peer(q) {
     SELF.round_term = (SELF.gate == UNBOUNDED -> MAX(SELF.round_term, node[q].term) : 0);
     SELF.round_log = MAX(SELF.round_log, node[q].log);
     SELF.polled = SELF.polled | BIT(MEMBER(q));
+#ifdef BUG_RELAY_ANSWERS_ITSELF
+    SELF.polled = SELF.polled | (node[q].gate == PASSED -> ALL_MEMBERS : 0);
+#endif
     if
     :: (SELF.polled | BIT(MEMBER(_pid))) == ALL_MEMBERS -> complete_round()
     :: else
@@ -285,7 +290,7 @@ inline roll_back_disk(old_term) {
 #define CAN_READ(q) (SELF.gate == BOUNDED && SELF.log >= SELF.bound_log && node[q].role == LEADER && \
   ACCEPTS(q, _pid) && ACCEPTS(_pid, q) && SELF.log == node[q].log && (ALL_VOTERS(SELF.log) & BIT(_pid)) && \
   (committed_entries & BIT(FIRST_ENTRY(node[q].term))))
-#define CAN_COPY(q) (SELF.role == FOLLOWER && SELF.log < SELF.bound_log && node[q].log >= SELF.bound_log && IS_PEER(q))
+#define CAN_COPY(q) (SELF.role == FOLLOWER && SELF.log < SELF.bound_log && node[q].log > SELF.log && IS_PEER(q))
 
 /* A read succeeds if a majority of the new voters confirms the leader q. */
 inline read_index(q) {

@@ -71,6 +71,14 @@ public final class FaultInjector {
         }
     }
 
+    /** Blocks the traffic from {@code source} to {@code destination} during {@code action}, and back if {@code bothWays}. */
+    void blockLink(LocalNode source, LocalNode destination, boolean bothWays, Random random, Action action)
+            throws IOException, InterruptedException {
+        List<LocalNode> ends = List.of(source, destination);
+        List<Link> links = bothWays ? listLinks(ends, ends) : listLinks(List.of(source), List.of(destination));
+        runWithDelay(links, Link.BLOCKED, random, () -> log.recordFault(Fault.PARTIAL_PARTITION, ends, action));
+    }
+
     private void runWhileStopped(List<LocalNode> nodes, String signal, Action... actions)
             throws IOException, InterruptedException {
         cluster.stopNodes(nodes, signal);

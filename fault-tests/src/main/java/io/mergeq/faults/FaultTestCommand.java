@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
             FailoverCommand.class,
             QuorumLossCommand.class,
             DeadCoordinatorCommand.class,
+            LinkFaultsCommand.class,
             DeadWorkerCommand.class,
             GitFaultsCommand.class,
             LoadCommand.class

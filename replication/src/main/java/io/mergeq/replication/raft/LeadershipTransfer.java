@@ -11,11 +11,16 @@ import org.slf4j.LoggerFactory;
  * Replaces a leader that is still applying entries of earlier terms, and so proposes nothing, with a peer that has applied
  * them. An election cannot prefer that peer: after a restart of all nodes, the replay begins only when a leader commits.
  *
+ * <p>Also replaces a leader that lacks the link to a running member with a peer that has every link. That member otherwise
+ * falls behind without limit, or remains a learner.
+ *
  * <p>The leader asks the peer to start an ordinary election, and leads until it sees the higher term. A lost request
  * therefore changes nothing. The successor has no earlier entries to apply, so it does not transfer the leadership again.
  */
 final class LeadershipTransfer implements PeriodicTasks.Action {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
+
+    private static final long LINK_FAULT_TIMEOUT_MS = 2_000;
 
     private final RaftNode node;
     private final PeerPoller poller;
@@ -24,6 +29,9 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
 
     /** A transfer needs a successor for one election timeout after this time, so that a short replay causes no election. */
     private long waitStartedAtMs = Utils.monotonicMs();
+
+    /** The last round that gave no reason to leave the leadership to a better connected peer. */
+    private long linksAcceptedAtMs = Utils.monotonicMs();
 
     LeadershipTransfer(RaftNode node, PeerPoller poller, RaftPeers peers, ElectionTimeout electionTimeout) {
         this.node = node;
@@ -42,6 +50,18 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
                 && node.isReplayingLeader()) {
             requestElection(successorId.get(), term, "is still replaying its log");
             waitStartedAtMs = Utils.monotonicMs();
+        }
+    }
+
+    /** Calls must not overlap. */
+    void observeRound(PollingRound round) {
+        Optional<String> successorId =
+                round.ownState().leading() ? round.findBetterConnectedPeerId() : Optional.empty();
+        if (successorId.isEmpty()) {
+            linksAcceptedAtMs = Utils.monotonicMs();
+        } else if (Utils.monotonicMs() - linksAcceptedAtMs >= LINK_FAULT_TIMEOUT_MS) {
+            requestElection(successorId.get(), round.ownState().term(), "lacks the link to a running member");
+            linksAcceptedAtMs = Utils.monotonicMs();
         }
     }
 

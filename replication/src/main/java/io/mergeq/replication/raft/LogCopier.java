@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies a more recent log from a peer while there is no leader, so that a node can catch up before it votes.
+ * Copies a more recent log from a peer while no leader reaches this node, so that a node can catch up before it votes.
  *
  * <p>Every log is a prefix of the log of the leader of its last term. The copy therefore has the effect of delayed appends
  * from that leader, except that it acknowledges nothing.
@@ -43,7 +43,8 @@ final class LogCopier {
 
     /** Returns when the copy is complete, a leader has appeared, or a call has failed. */
     synchronized void copyMostRecentLog(PollingRound round) throws InterruptedException {
-        String sourceId = round.findMostRecentPeerId().orElse(null);
+        PollingRound directRound = round.withoutRelayedPeers();
+        String sourceId = directRound.findMostRecentPeerId().orElse(null);
         if (sourceId == null || node.findLeaderId().isPresent()) {
             return;
         }
@@ -52,10 +53,10 @@ final class LogCopier {
         try {
             long commonIndex = Math.min(
                     round.ownState().logPosition().index(),
-                    round.getMaxPeerPosition().index());
+                    directRound.getMaxPeerPosition().index());
             if (copyLog(sourceId, term, commonIndex)) {
                 LOG.info(
-                        "Copied the log of {} up to index {}, because there is no leader",
+                        "Copied the log of {} up to index {}, because no leader reaches this node",
                         sourceId,
                         node.getLastLogIndex());
             }

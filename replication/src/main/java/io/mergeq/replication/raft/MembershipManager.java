@@ -56,7 +56,7 @@ final class MembershipManager {
     void observeRound(PollingRound round) {
         Membership current = round.ownState().membership();
         long nowMs = Utils.monotonicMs();
-        List<String> unansweredIds = round.listUnansweredIds(current.getMemberIds());
+        List<String> unansweredIds = round.listUnresponsiveIds();
         unresponsiveSinceMs.keySet().retainAll(unansweredIds);
         unansweredIds.forEach(id -> unresponsiveSinceMs.putIfAbsent(id, nowMs));
         LogPosition target =

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides a leader's changes of the membership. Has no clock and does no I/O.
  *
- * <p>A restarted node waits for every voter, so a voter that does not answer is demoted to a learner. It is promoted once it
+ * <p>A restarted node waits for every voter, so a voter that no member reaches is demoted to a learner. It is promoted once it
  * has caught up. A majority of the voters always outnumbers any minority of the members, so that every commit survives the
  * loss of a minority of the disks: three members keep two voters, and five keep four. No commit is ever on one disk alone, unless
  * the cluster has only one member or is still adding its second.

@@ -3,12 +3,12 @@ package io.mergeq.replication.raft;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
-import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +21,8 @@ final class OrderedCallStream {
     private volatile @Nullable Throwable failure;
     private long nextRequestId;
 
-    OrderedCallStream(RaftTransportStub stub) {
-        requests = stub.callInOrder(new ResponseObserver<>(this::completeCall, this::failCalls));
+    OrderedCallStream(Function<StreamObserver<RaftResponse>, StreamObserver<RaftRequest>> method) {
+        requests = method.apply(new ResponseObserver<>(this::completeCall, this::failCalls));
     }
 
     boolean hasFailed() {
@@ -46,7 +46,7 @@ final class OrderedCallStream {
         });
     }
 
-    private synchronized void cancelStream(Throwable cause) {
+    synchronized void cancelStream(Throwable cause) {
         if (failure == null) {
             failCalls(cause);
             requests.onError(cause);

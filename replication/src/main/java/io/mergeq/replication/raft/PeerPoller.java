@@ -4,12 +4,10 @@ import com.google.common.collect.Maps;
 import io.mergeq.protocol.raft.Incarnations;
 import io.mergeq.protocol.raft.PeerStateRequest;
 import io.mergeq.protocol.raft.PeerStateResponse;
-import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.replication.NodeTransport;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -18,8 +16,6 @@ import java.util.concurrent.TimeoutException;
 
 /** Asks every peer for its state, and exchanges incarnations and addresses with it. Thread-safe. */
 final class PeerPoller {
-    private static final int POLL_TIMEOUT_MS = 1000;
-
     /** How long a poll waits for a peer that is no voter and did not answer its previous call. */
     private static final int FAILED_LEARNER_TIMEOUT_MS = 50;
 
@@ -29,18 +25,25 @@ final class PeerPoller {
 
     private final RaftNode node;
     private final NodeTransport transport;
+    private final PeerStateClient client;
     private final IncarnationTable incarnations;
     private final AddressTable addresses;
     private final Map<String, Boolean> previousCallFailed = new ConcurrentHashMap<>();
 
-    PeerPoller(RaftNode node, NodeTransport transport, IncarnationTable incarnations, AddressTable addresses) {
+    PeerPoller(
+            RaftNode node,
+            NodeTransport transport,
+            PeerStateClient client,
+            IncarnationTable incarnations,
+            AddressTable addresses) {
         this.node = node;
         this.transport = transport;
+        this.client = client;
         this.incarnations = incarnations;
         this.addresses = addresses;
     }
 
-    /** Waits at most {@link #POLL_TIMEOUT_MS} for answers. */
+    /** Waits at most {@link PeerStateClient#TIMEOUT_MS} for answers. */
     Result pollPeers() throws InterruptedException {
         return declareLost(Set.of());
     }
@@ -89,14 +92,15 @@ final class PeerPoller {
                         response.hasMembers()
                                 ? MembershipCodec.decodeMessage(response.getMembers())
                                 : ownState.membership()));
-        return new PollingRound(node.getMemberId(), ownState, new TreeMap<>(states), incarnations.getLostIds());
+        Map<String, Set<String>> reachableIds =
+                new TreeMap<>(Maps.transformValues(responses, response -> Set.copyOf(response.getReachableIdsList())));
+        reachableIds.put(node.getMemberId(), client.getReachableIds());
+        return new PollingRound(
+                node.getMemberId(), ownState, new TreeMap<>(states), incarnations.getLostIds(), reachableIds);
     }
 
     private Future<PeerStateResponse> sendRequest(PeerStateRequest request) {
-        CompletableFuture<PeerStateResponse> call = new CompletableFuture<>();
-        RaftTransportGrpc.newStub(transport.getPeerChannel(request.getRecipientId()))
-                .withDeadlineAfter(POLL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                .getPeerState(request, new ResponseObserver<>(call::complete, call::completeExceptionally));
-        return call.whenComplete((response, error) -> previousCallFailed.put(request.getRecipientId(), error != null));
+        return client.requestState(request)
+                .whenComplete((response, error) -> previousCallFailed.put(request.getRecipientId(), error != null));
     }
 }

@@ -5,7 +5,11 @@ import io.mergeq.protocol.raft.PeerStateResponse;
 
 /** Answers the polls of a peer's {@link PeerPoller}. */
 record PeerStateReporter(
-        RaftNode node, IncarnationTable incarnations, AddressTable addresses, StorageRecovery recovery) {
+        RaftNode node,
+        PeerStateClient client,
+        IncarnationTable incarnations,
+        AddressTable addresses,
+        StorageRecovery recovery) {
     PeerStateResponse reportState(PeerStateRequest request) {
         // Fencing comes first, so that the state includes everything that the sender's earlier processes did here.
         incarnations.mergeEntries(request.getIncarnations());
@@ -20,6 +24,7 @@ record PeerStateReporter(
                 .setAddresses(addresses.getEntries())
                 .setLeading(state.leading())
                 .setSupportsEpochs(true)
+                .addAllReachableIds(client.getReachableIds())
                 .setReady(state.ready())
                 .setAppliedIndex(node.getStatus().appliedIndex())
                 .setIncarnation(incarnations.getOwnIncarnation())

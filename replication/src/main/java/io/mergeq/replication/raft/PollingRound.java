@@ -1,10 +1,12 @@
 package io.mergeq.replication.raft;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.mergeq.replication.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -16,8 +18,14 @@ import java.util.Set;
  * so a learner's answer is not needed.
  *
  * @param lostIds the members that an operator has declared lost, which count as having answered with an empty disk
+ * @param reachableIdsByMember the peers that the node, and each peer that answered, can call without a relay
  */
-record PollingRound(String nodeId, PeerState ownState, Map<String, PeerState> peerStates, Set<String> lostIds) {
+record PollingRound(
+        String nodeId,
+        PeerState ownState,
+        Map<String, PeerState> peerStates,
+        Set<String> lostIds,
+        Map<String, Set<String>> reachableIdsByMember) {
     /** Returns the peer with the most recent log, if that is more recent than the node's own. */
     Optional<String> findMostRecentPeerId() {
         return peerStates.entrySet().stream()
@@ -49,11 +57,67 @@ record PollingRound(String nodeId, PeerState ownState, Map<String, PeerState> pe
                 .toList();
     }
 
+    /**
+     * Returns the members that answer neither this node nor any relay. A node that no quorum answers cannot tell, because the
+     * missing peers may be the only relays.
+     */
+    List<String> listUnresponsiveIds() {
+        Membership membership = ownState.membership();
+        return membership.hasQuorum(getAnsweringIds()) ? listUnansweredIds(membership.getMemberIds()) : List.of();
+    }
+
+    /** Returns this round without the peers that answered only through a relay. */
+    PollingRound withoutRelayedPeers() {
+        return new PollingRound(
+                nodeId,
+                ownState,
+                Maps.filterKeys(peerStates, id -> canCall(nodeId, id)),
+                lostIds,
+                reachableIdsByMember);
+    }
+
+    /**
+     * Returns the peer through which Raft's requests must reach {@code peerId}. They are relayed only if the node's own links give
+     * it no quorum, as when the link between two voters fails beside a learner.
+     */
+    Optional<String> findRelayId(String peerId) {
+        PollingRound directRound = withoutRelayedPeers();
+        if (canCall(nodeId, peerId) || ownState.membership().hasQuorum(directRound.getAnsweringIds())) {
+            return Optional.empty();
+        }
+        return directRound.peerStates.keySet().stream()
+                .filter(id -> canCall(id, peerId))
+                .findFirst();
+    }
+
+    /** Returns a ready peer that has a link to every member that answers, if this node lacks one of those links. */
+    Optional<String> findBetterConnectedPeerId() {
+        return hasEveryLink(nodeId)
+                ? Optional.empty()
+                : getReadyIds().stream()
+                        .filter(this::hasEveryLink)
+                        .max(Comparator.comparing(
+                                id -> Objects.requireNonNull(peerStates.get(id)).logPosition()));
+    }
+
+    private boolean hasEveryLink(String memberId) {
+        return Sets.intersection(getAnsweringIds(), ownState.membership().getMemberIds()).stream()
+                .allMatch(id -> id.equals(memberId) || (canCall(memberId, id) && canCall(id, memberId)));
+    }
+
+    private boolean canCall(String sourceId, String targetId) {
+        return reachableIdsByMember.getOrDefault(sourceId, Set.of()).contains(targetId);
+    }
+
+    private Set<String> getAnsweringIds() {
+        return Sets.union(peerStates.keySet(), Set.of(nodeId));
+    }
+
     Set<String> getReadyIds() {
         return Maps.filterValues(peerStates, PeerState::ready).keySet();
     }
 
-    private boolean hasLeader() {
+    boolean hasLeader() {
         return peerStates.values().stream().anyMatch(peer -> peer.leading() && peer.term() == getMaxPeerTerm());
     }
 

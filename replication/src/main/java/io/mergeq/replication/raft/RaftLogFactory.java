@@ -61,7 +61,8 @@ public final class RaftLogFactory {
 
         SnapshotScheduler scheduler = new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
-        PeerPoller poller = new PeerPoller(node, transport, incarnations, addresses);
+        PeerStateClient stateClient = new PeerStateClient(transport);
+        PeerPoller poller = new PeerPoller(node, transport, stateClient, incarnations, addresses);
         LogReader reader = new LogReader(node, scheduler);
         LogCopier copier = new LogCopier(node, transport);
         LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
@@ -80,10 +81,11 @@ public final class RaftLogFactory {
             gate.recordStoredTerm(node.getStatus().term());
             // SOFAJRaft does not sync the parent of the directories that it creates.
             Utils.fsync(options.directory().toFile());
+            transport.addPeerService(new RelayService(transport));
             transport.addPeerService(new RaftService(
                     cluster.nodeId(),
                     new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
-                    new PeerStateReporter(node, incarnations, addresses, recovery),
+                    new PeerStateReporter(node, stateClient, incarnations, addresses, recovery),
                     reader,
                     members));
         } catch (IOException | RuntimeException e) {
@@ -111,7 +113,9 @@ public final class RaftLogFactory {
         tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {
             if (gate.hasBound()) {
                 PollingRound round = poller.createRound(poller.pollPeers().responses());
-                watchdog.observeRound(round);
+                watchdog.observeRound(round.withoutRelayedPeers());
+                peers.observeRound(round);
+                transfer.observeRound(round);
                 members.observeRound(round);
                 clusterRecovery.observeRound(round);
             }

@@ -2,10 +2,14 @@ package io.mergeq.replication.raft;
 
 import io.grpc.Channel;
 import io.grpc.Status;
+import io.mergeq.protocol.raft.RaftRelayGrpc;
+import io.mergeq.protocol.raft.RaftRelayGrpc.RaftRelayStub;
 import io.mergeq.protocol.raft.RaftRequest;
 import io.mergeq.protocol.raft.RaftResponse;
 import io.mergeq.protocol.raft.RaftTransportGrpc;
 import io.mergeq.protocol.raft.RaftTransportGrpc.RaftTransportStub;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,6 +27,7 @@ final class RaftPeerClient {
     private final IncarnationTable incarnations;
     private final AtomicBoolean reachable = new AtomicBoolean(true);
     private @Nullable OrderedCallStream stream;
+    private volatile @Nullable RaftRelayStub relayStub;
 
     RaftPeerClient(String peerId, Channel channel, IncarnationTable incarnations) {
         this.incarnations = incarnations;
@@ -31,20 +36,37 @@ final class RaftPeerClient {
         stub = RaftTransportGrpc.newStub(channel).withExecutor(Runnable::run);
     }
 
+    /** Sends later requests through the {@link RelayService} behind {@code relay}, or directly if that is null. */
+    synchronized void setRelay(@Nullable Channel relay) {
+        if (Objects.equals(relay, relayStub == null ? null : relayStub.getChannel())) {
+            return;
+        }
+        LOG.info("Sending Raft requests to {} {}", peerId, relay == null ? "directly" : "through " + relay.authority());
+        relayStub = relay == null ? null : RaftRelayGrpc.newStub(relay).withExecutor(Runnable::run);
+        if (stream != null) {
+            stream.cancelStream(new IOException("the route to " + peerId + " has changed"));
+        }
+    }
+
     boolean isReachable() {
         return reachable.get();
     }
 
     CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
         CompletableFuture<RaftResponse> call = new CompletableFuture<>();
-        stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS)
-                .call(addSender(request), new ResponseObserver<>(call::complete, call::completeExceptionally));
+        ResponseObserver<RaftResponse> observer = new ResponseObserver<>(call::complete, call::completeExceptionally);
+        RaftRelayStub relay = relayStub;
+        if (relay == null) {
+            stub.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(addSender(request), observer);
+        } else {
+            relay.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS).call(addSender(request), observer);
+        }
         return call.thenApply(this::checkIncarnations).whenComplete((response, error) -> logReachability(error));
     }
 
     synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
         if (stream == null || stream.hasFailed()) {
-            stream = new OrderedCallStream(stub);
+            stream = new OrderedCallStream(relayStub == null ? stub::callInOrder : relayStub::callInOrder);
         }
         return stream.sendRequest(addSender(request), timeoutMs).thenApply(this::checkIncarnations);
     }

@@ -21,6 +21,12 @@ final class RaftPeers {
                 peerId, id -> new RaftPeerClient(id, transport.getPeerChannel(id), incarnations));
     }
 
+    /** Applies the routes of {@link PollingRound#findRelayId}. */
+    void observeRound(PollingRound round) {
+        clients.forEach((peerId, client) -> client.setRelay(
+                round.findRelayId(peerId).map(transport::getPeerChannel).orElse(null)));
+    }
+
     Map<String, RaftPeerClient> getClients() {
         return Collections.unmodifiableMap(clients);
     }

@@ -103,7 +103,7 @@ final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
     }
 
     /** Without a cancellation handler, gRPC throws when a response is sent to a caller that has timed out. */
-    private static void ignoreCancellation(StreamObserver<?> responses) {
+    static void ignoreCancellation(StreamObserver<?> responses) {
         ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> {});
     }
 

@@ -76,10 +76,13 @@ final class RestartGate {
         return membership.isFullVoter(nodeId) && allowsVote(term, localPosition);
     }
 
-    /** Returns whether the node must copy the most recent log of {@code round}, because no leader will send it. */
+    /**
+     * Returns whether the node must copy the most recent log within its reach, because no leader will send it. The round may be
+     * incomplete: a voter can die after it has answered for the bound.
+     */
     boolean needsCopy(PollingRound round) {
-        return round.getMissingIds().isEmpty()
-                && round.getReadyIds().isEmpty()
+        return hasBound()
+                && !round.withoutRelayedPeers().hasLeader()
                 && !hasCaughtUp(round.ownState().logPosition());
     }
 

@@ -37,6 +37,12 @@ abstract class ClusterFixture {
         return startCluster(nodeCount, TestCluster.NO_SNAPSHOTS);
     }
 
+    void stopUntilDemoted(String nodeId) {
+        cluster.stopNode(nodeId);
+        TestCluster.waitUntil(() ->
+                !cluster.waitForLeader().log().getMembership().getAllVoterIds().contains(nodeId));
+    }
+
     @AfterEach
     void stopCluster() throws IOException {
         if (cluster != null) {

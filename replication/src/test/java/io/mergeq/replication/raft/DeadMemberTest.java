@@ -198,10 +198,4 @@ class DeadMemberTest extends ClusterFixture {
                 .ignoreExceptions()
                 .until(() -> members.recoverCluster(lostIds, confirmed), Objects::nonNull);
     }
-
-    private void stopUntilDemoted(String nodeId) {
-        cluster.stopNode(nodeId);
-        waitUntil(() ->
-                !cluster.waitForLeader().log().getMembership().getAllVoterIds().contains(nodeId));
-    }
 }

@@ -7,6 +7,7 @@ import io.mergeq.replication.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The rules whose violations {@link RestartSimulation} finds only once in hundreds of seeds. */
@@ -35,11 +36,29 @@ class PollingRoundTest {
         assertThat(listMissingIds(membership, "a", "a", "b")).containsExactly("c", "d");
     }
 
+    @Test
+    void nodeWithoutAQuorumOfAnswersFindsNobodyUnresponsive() {
+        Membership membership = Membership.ofVoters(List.of("self", "a", "b"));
+
+        assertThat(createRound(membership, "a").listUnresponsiveIds()).isEmpty();
+        assertThat(createRound(membership, "a", "a").listUnresponsiveIds()).containsExactly("b");
+    }
+
+    private static PollingRound createRound(Membership membership, String leaderId, String... answeringIds) {
+        Function<String, PeerState> createState =
+                id -> new PeerState(1, new LogPosition(1, 1), /* ready= */ true, id.equals(leaderId), membership);
+        return new PollingRound(
+                "self",
+                createState.apply("self"),
+                Maps.toMap(List.of(answeringIds), createState::apply),
+                Set.of(),
+                Map.of());
+    }
+
     private static List<String> listMissingIds(Membership membership, String leaderId, String... answeringIds) {
-        Map<String, PeerState> states = Maps.toMap(
-                List.of(answeringIds),
-                id -> new PeerState(1, new LogPosition(1, 1), /* ready= */ true, id.equals(leaderId), membership));
+        Map<String, PeerState> states =
+                createRound(membership, leaderId, answeringIds).peerStates();
         PeerState emptyState = new PeerState(0, LogPosition.EMPTY, false, false, Membership.ofVoters(List.of("self")));
-        return new PollingRound("self", emptyState, states, Set.of()).getMissingIds();
+        return new PollingRound("self", emptyState, states, Set.of(), Map.of()).getMissingIds();
     }
 }

@@ -87,7 +87,8 @@ class RestartGateTest {
     }
 
     private void recordRound(Map<String, PeerState> states) {
-        gate.recordRound(new PollingRound("self", createState(0, LogPosition.EMPTY, false), states, Set.of()));
+        gate.recordRound(
+                new PollingRound("self", createState(0, LogPosition.EMPTY, false), states, Set.of(), Map.of()));
     }
 
     private static PeerState createState(long term, LogPosition position, boolean ready) {

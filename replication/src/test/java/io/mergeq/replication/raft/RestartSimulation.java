@@ -3,11 +3,10 @@ package io.mergeq.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicationStatus;
+import io.mergeq.replication.raft.SimulatedNode.Log;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,93 +21,19 @@ import java.util.stream.IntStream;
 /**
  * A seeded simulation of the production {@link RestartGate}, {@link PollingRound} and {@link MembershipPolicy} on a model of
  * Raft with joint consensus. Requests and responses are lost, repeated and delayed without limit, and nodes restart on empty
- * and old disks.
+ * and old disks. Links fail one at a time, and polls are relayed around them.
  */
 final class RestartSimulation {
     private static final int FAULT_STEP_COUNT = 6_000;
     private static final int MAX_RECOVERY_STEP_COUNT = 100_000;
     private static final int MAX_MESSAGE_COUNT = 40;
 
-    /** A log, as its last entry and the log before it. */
-    private static final class Log {
-        final Log previous;
-        final LogPosition position;
-        final Membership membership;
-
-        Log(Log previous, long term, Membership membership) {
-            this.previous = previous;
-            this.position = previous == null ? LogPosition.EMPTY : new LogPosition(term, previous.position.index() + 1);
-            this.membership = membership;
-        }
-
-        boolean startsWith(Log prefix) {
-            return position.index() > prefix.position.index() ? previous.startsWith(prefix) : equals(prefix);
-        }
-    }
-
-    private record Disk(long term, String votedId, Log log) {}
-
-    private record Delivery(Node source, Node destination, Runnable action) {}
-
-    private static final class Node {
-        final String id;
-        final List<Disk> oldDisks = new ArrayList<>();
-        final Set<String> voterIds = new HashSet<>();
-        final Map<String, Log> acknowledgedLogs = new HashMap<>();
-        Disk disk;
-        RestartGate gate = new RestartGate(List.of());
-        ReplicationStatus.Role role = ReplicationStatus.Role.FOLLOWER;
-
-        /** The last entry that was committed with this node's acknowledgement. */
-        Log promisedLog;
-
-        boolean hasLostData;
-        boolean isolated;
-
-        Node(String id, Log emptyLog) {
-            this.id = id;
-            disk = new Disk(0, null, emptyLog);
-            promisedLog = emptyLog;
-            oldDisks.add(disk);
-        }
-
-        boolean isLeader() {
-            return role == ReplicationStatus.Role.LEADER;
-        }
-
-        void raiseTerm(long term) {
-            if (term > disk.term) {
-                disk = new Disk(term, null, disk.log);
-                role = ReplicationStatus.Role.FOLLOWER;
-            }
-        }
-
-        void storeLog(Log log) {
-            oldDisks.add(disk);
-            disk = new Disk(disk.term, disk.votedId, log);
-        }
-
-        void appendEntry(Membership membership) {
-            storeLog(new Log(disk.log, disk.term, membership));
-        }
-
-        /** Checks the gate whether or not a candidate asks now. */
-        void checkVotingRight() {
-            if (gate.allowsVote(Long.MAX_VALUE, disk.log.position) && !disk.log.startsWith(promisedLog)) {
-                throw new AssertionError("[" + id + " votes only after it has caught up]");
-            }
-        }
-
-        void grantVote(String candidateId) {
-            oldDisks.add(disk);
-            disk = new Disk(disk.term, candidateId, disk.log);
-        }
-    }
+    private record Delivery(SimulatedNode source, SimulatedNode destination, Runnable action) {}
 
     private final SplittableRandom random;
     private final double faultProbability;
     private final int stepsPerFault;
-    private final List<Node> nodes;
+    private final List<SimulatedNode> nodes;
     private final List<Delivery> messages = new ArrayList<>();
     private final Set<Long> electedTerms = new HashSet<>();
     private Log committedLog;
@@ -122,7 +47,7 @@ final class RestartSimulation {
                 .mapToObj(index -> "node-" + index)
                 .toList();
         committedLog = new Log(null, 0, Membership.ofVoters(ids));
-        nodes = ids.stream().map(id -> new Node(id, committedLog)).toList();
+        nodes = ids.stream().map(id -> new SimulatedNode(id, committedLog)).toList();
     }
 
     /** Checks safety under random faults, and then that each node restarts beside a dead one. */
@@ -132,14 +57,18 @@ final class RestartSimulation {
                 restartNode(drawElement(nodes));
             } else if (random.nextInt(stepsPerFault) == 0) {
                 nodes.forEach(node -> node.isolated = random.nextInt(4) == 0);
+                SimulatedNode end = drawElement(nodes);
+                moveLinkFault(end, random.nextBoolean() ? end : drawElement(nodes));
             }
             runStep();
-            nodes.forEach(Node::checkVotingRight);
+            nodes.forEach(SimulatedNode::checkVotingRight);
         }
         injectsFaults = false;
         nodes.forEach(node -> node.isolated = false);
+        moveLinkFault(nodes.get(0), nodes.get(0));
         runUntil("every node serves", this::isServing);
-        Node dead = drawElement(nodes);
+        checkLinkFaultAndDeath();
+        SimulatedNode dead = drawElement(nodes);
         if (nodes.size() == 5) {
             restartLearnerBesideDeadVoter(drawElement(listPeers(dead)), dead);
         }
@@ -153,8 +82,48 @@ final class RestartSimulation {
         runUntil("the dead node returns", this::isServing);
     }
 
+    /** A link fails, one of its ends may restart or be a learner, and then the other end dies. */
+    private void checkLinkFaultAndDeath() {
+        SimulatedNode dying = drawElement(nodes);
+        SimulatedNode survivor = drawElement(listPeers(dying));
+        moveLinkFault(dying, survivor);
+        if (random.nextInt(3) == 0) {
+            isolateUntilDemoted(survivor);
+            survivor.isolated = false;
+            runUntil("a learner is promoted beside a faulty link", this::isServing);
+        }
+        for (int step = random.nextInt(500); step > 0; step--) {
+            runStep();
+            assertThat(committedLog.membership.getAllVoterIds())
+                    .as("a faulty link demotes nobody")
+                    .contains(dying.id, survivor.id);
+        }
+        if (random.nextBoolean()) {
+            restartNode(survivor);
+            // The bound can name an entry that only the leader holds so far.
+            runUntil(
+                    "a node restarts beside a faulty link",
+                    () -> listPeers(dying).stream()
+                            .anyMatch(peer -> survivor.gate.hasCaughtUp(peer.disk.log().position)));
+        }
+        dying.isolated = true;
+        runUntil("a faulty link and a death leave a majority that serves", this::isServing);
+        dying.isolated = false;
+        moveLinkFault(dying, dying);
+        runUntil("every node serves", this::isServing);
+    }
+
+    /** Repairs every link, and then fails the one between the two nodes, unless they are equal. */
+    private void moveLinkFault(SimulatedNode first, SimulatedNode second) {
+        nodes.forEach(node -> node.unreachablePeer = null);
+        if (!first.equals(second)) {
+            first.unreachablePeer = second;
+            second.unreachablePeer = first;
+        }
+    }
+
     /** Of five members only one can be a learner, so {@code dead} remains a voter. */
-    private void restartLearnerBesideDeadVoter(Node learner, Node dead) {
+    private void restartLearnerBesideDeadVoter(SimulatedNode learner, SimulatedNode dead) {
         isolateUntilDemoted(learner);
         dead.isolated = true;
         learner.isolated = false;
@@ -162,7 +131,7 @@ final class RestartSimulation {
         runUntil("a learner restarts beside a dead voter", this::isServing);
     }
 
-    private void isolateUntilDemoted(Node node) {
+    private void isolateUntilDemoted(SimulatedNode node) {
         node.isolated = true;
         runUntil(
                 "a dead node is demoted",
@@ -175,7 +144,7 @@ final class RestartSimulation {
                 .allMatch(node -> node.isolated
                         || (node.gate.hasPassed()
                                 && hasLeader(node)
-                                && liveIds.stream().allMatch(node.disk.log.membership::isFullVoter)));
+                                && liveIds.stream().allMatch(node.disk.log().membership::isFullVoter)));
     }
 
     private void runUntil(String goal, BooleanSupplier isReached) {
@@ -200,7 +169,7 @@ final class RestartSimulation {
                 return;
             }
         }
-        Node node = drawElement(nodes);
+        SimulatedNode node = drawElement(nodes);
         if (!node.gate.hasPassed()) {
             pollPeers(node);
         }
@@ -212,14 +181,14 @@ final class RestartSimulation {
     }
 
     /** May restart {@code node} at the worst moment: its response has been counted, and the majority may be incomplete. */
-    private void restartAfterResponse(Node node) {
+    private void restartAfterResponse(SimulatedNode node) {
         if (injectsFaults && random.nextInt(50) == 0) {
             restartNode(node);
             pollPeers(node);
         }
     }
 
-    private void restartNode(Node node) {
+    private void restartNode(SimulatedNode node) {
         long lossCount = nodes.stream()
                 .filter(other -> other.hasLostData || other.equals(node))
                 .count();
@@ -231,27 +200,37 @@ final class RestartSimulation {
         messages.removeIf(message -> message.source.equals(node));
         node.role = ReplicationStatus.Role.FOLLOWER;
         node.gate = new RestartGate(List.of());
-        node.gate.recordStoredTerm(node.disk.term);
+        node.gate.recordStoredTerm(node.disk.term());
     }
 
-    /** A fault loses an answer, or lets one through a partition. */
-    private void pollPeers(Node node) {
-        Map<String, Node> peers = new TreeMap<>();
-        listPeers(node).stream()
-                .filter(peer -> areConnected(node, peer) != drawFault())
-                .forEach(peer -> peers.put(peer.id, peer));
-        PollingRound round = new PollingRound(
-                node.id, getState(node), new TreeMap<>(Maps.transformValues(peers, this::getState)), Set.of());
+    private void pollPeers(SimulatedNode node) {
+        PollingRound round = collectRound(node);
         node.gate.recordRound(round);
         if (node.gate.needsCopy(round)) {
             node.raiseTerm(round.getMaxPeerTerm());
-            node.storeLog(peers.get(round.findMostRecentPeerId().orElseThrow()).disk.log);
+            round.withoutRelayedPeers()
+                    .findMostRecentPeerId()
+                    .ifPresent(id -> node.storeLog(getNode(id).disk.log()));
         }
     }
 
-    private void startElection(Node node) {
-        long term = Math.max(node.disk.term, node.gate.getBoundTerm()) + 1;
-        Log log = node.disk.log;
+    /** A fault loses an answer, or lets one through a partition. */
+    private PollingRound collectRound(SimulatedNode node) {
+        Map<String, PeerState> states = new TreeMap<>();
+        for (SimulatedNode peer : listPeers(node)) {
+            if (nodes.stream().anyMatch(relay -> areConnected(node, relay) && areConnected(relay, peer))
+                    != drawFault()) {
+                states.put(peer.id, getState(peer));
+            }
+        }
+        Map<String, Set<String>> reachableIds = new TreeMap<>();
+        nodes.forEach(source -> reachableIds.put(source.id, collectIds(target -> areConnected(source, target))));
+        return new PollingRound(node.id, getState(node), states, Set.of(), reachableIds);
+    }
+
+    private void startElection(SimulatedNode node) {
+        long term = Math.max(node.disk.term(), node.gate.getBoundTerm()) + 1;
+        Log log = node.disk.log();
         if (!node.gate.allowsCandidacy(node.id, term, log.position, log.membership)) {
             return;
         }
@@ -262,11 +241,11 @@ final class RestartSimulation {
         node.voterIds.add(node.id);
         listPeers(node)
                 .forEach(peer -> sendMessage(node, peer, () -> {
-                    if (peer.gate.allowsVote(term, peer.disk.log.position)) {
+                    if (peer.gate.allowsVote(term, peer.disk.log().position)) {
                         peer.raiseTerm(term);
-                        if (peer.disk.term == term
-                                && peer.disk.votedId == null
-                                && log.position.isAtLeast(peer.disk.log.position)) {
+                        if (peer.disk.term() == term
+                                && peer.disk.votedId() == null
+                                && log.position.isAtLeast(peer.disk.log().position)) {
                             peer.grantVote(node.id);
                             sendMessage(peer, node, () -> {
                                 countVote(node, peer, term);
@@ -277,37 +256,43 @@ final class RestartSimulation {
                 }));
     }
 
-    private void countVote(Node node, Node voter, long term) {
+    private void countVote(SimulatedNode node, SimulatedNode voter, long term) {
         if (node.role == ReplicationStatus.Role.CANDIDATE
-                && node.disk.term == term
+                && node.disk.term() == term
                 && node.voterIds.add(voter.id)
-                && node.disk.log.membership.hasQuorum(node.voterIds)) {
+                && node.disk.log().membership.hasQuorum(node.voterIds)) {
             assertThat(electedTerms.add(term))
                     .as("term %d has one leader", term)
                     .isTrue();
             node.role = ReplicationStatus.Role.LEADER;
             node.acknowledgedLogs.clear();
-            node.appendEntry(node.disk.log.membership);
+            node.appendEntry(node.disk.log().membership);
         }
     }
 
-    private void leadTerm(Node leader) {
-        if (!leader.disk.log.membership.hasQuorum(collectActiveIds(leader)) && random.nextInt(10) == 0) {
+    private void leadTerm(SimulatedNode leader) {
+        if (!leader.disk.log().membership.hasQuorum(collectActiveIds(leader)) && random.nextInt(10) == 0) {
             leader.role = ReplicationStatus.Role.FOLLOWER;
             return;
         }
-        if (committedLog.equals(leader.disk.log)) {
+        if (committedLog.equals(leader.disk.log())) {
             passGates(leader);
+            if (random.nextInt(20) == 0) {
+                collectRound(leader)
+                        .findBetterConnectedPeerId()
+                        .map(this::getNode)
+                        .ifPresent(this::startElection);
+            }
             leader.appendEntry(chooseMembership(leader));
         }
-        long term = leader.disk.term;
-        Log log = leader.disk.log;
+        long term = leader.disk.term();
+        Log log = leader.disk.log();
         listPeers(leader)
                 .forEach(peer -> sendMessage(leader, peer, () -> {
-                    if (peer.gate.allowsLeader(term) && term >= peer.disk.term) {
+                    if (peer.gate.allowsLeader(term) && term >= peer.disk.term()) {
                         peer.raiseTerm(term);
                         peer.role = ReplicationStatus.Role.FOLLOWER;
-                        if (!peer.disk.log.startsWith(log)) {
+                        if (!peer.disk.log().startsWith(log)) {
                             peer.storeLog(log);
                         }
                         sendMessage(peer, leader, () -> {
@@ -315,27 +300,27 @@ final class RestartSimulation {
                             restartAfterResponse(peer);
                         });
                     } else {
-                        long peerTerm = Math.max(peer.disk.term, peer.gate.getBoundTerm());
+                        long peerTerm = Math.max(peer.disk.term(), peer.gate.getBoundTerm());
                         sendMessage(peer, leader, () -> leader.raiseTerm(peerTerm));
                     }
                 }));
     }
 
-    private Membership chooseMembership(Node leader) {
-        Membership current = leader.disk.log.membership;
+    private Membership chooseMembership(SimulatedNode leader) {
+        Membership current = leader.disk.log().membership;
         if (current.isJoint()) {
             return new Membership(current.voterIds(), current.learnerIds());
         }
         return new MembershipPolicy(current, collectActiveIds(leader), Set.of())
                 .findAutomaticChange(
-                        collectIds(node -> node.disk.log.equals(leader.disk.log)),
-                        collectIds(node -> !node.equals(leader) && (!areConnected(leader, node) || drawFault())))
+                        collectIds(node -> node.disk.log().equals(leader.disk.log())),
+                        Set.copyOf(collectRound(leader).listUnresponsiveIds()))
                 .map(next -> new Membership(next.voterIds(), current.voterIds(), next.learnerIds()))
                 .orElse(current);
     }
 
-    private void countAcknowledgement(Node leader, Node peer, Log log) {
-        if (!leader.isLeader() || leader.disk.term != log.position.term()) {
+    private void countAcknowledgement(SimulatedNode leader, SimulatedNode peer, Log log) {
+        if (!leader.isLeader() || leader.disk.term() != log.position.term()) {
             return;
         }
         leader.acknowledgedLogs.put(peer.id, log);
@@ -355,14 +340,14 @@ final class RestartSimulation {
     }
 
     /** Completes the linearizable read of each voter that has the leader's log. */
-    private void passGates(Node leader) {
+    private void passGates(SimulatedNode leader) {
         Set<String> followerIds = collectIds(node -> areConnected(leader, node)
-                && node.gate.allowsLeader(leader.disk.term)
-                && node.disk.term == leader.disk.term);
-        for (Node node : nodes) {
+                && node.gate.allowsLeader(leader.disk.term())
+                && node.disk.term() == leader.disk.term());
+        for (SimulatedNode node : nodes) {
             if (committedLog.membership.hasQuorum(followerIds)
                     && followerIds.contains(node.id)
-                    && node.disk.log.equals(committedLog)
+                    && node.disk.log().equals(committedLog)
                     && committedLog.membership.getAllVoterIds().contains(node.id)
                     && node.gate.hasCaughtUp(committedLog.position)) {
                 node.gate.recordSuccessfulRead();
@@ -371,7 +356,7 @@ final class RestartSimulation {
         }
     }
 
-    private void sendMessage(Node source, Node destination, Runnable action) {
+    private void sendMessage(SimulatedNode source, SimulatedNode destination, Runnable action) {
         if (messages.size() == MAX_MESSAGE_COUNT) {
             messages.remove(random.nextInt(MAX_MESSAGE_COUNT));
         }
@@ -380,30 +365,34 @@ final class RestartSimulation {
         }
     }
 
-    private PeerState getState(Node node) {
-        Log log = node.disk.log;
+    private PeerState getState(SimulatedNode node) {
+        Log log = node.disk.log();
         boolean ready =
                 node.gate.hasPassed() && log.membership.isFullVoter(node.id) && (hasLeader(node) || drawFault());
-        return new PeerState(node.disk.term, log.position, ready, node.isLeader(), log.membership);
+        return new PeerState(node.disk.term(), log.position, ready, node.isLeader(), log.membership);
     }
 
-    private boolean hasLeader(Node node) {
+    private boolean hasLeader(SimulatedNode node) {
         return nodes.stream().anyMatch(other -> other.isLeader() && areConnected(node, other));
     }
 
-    private static boolean areConnected(Node first, Node second) {
-        return first.isolated == second.isolated;
+    private static boolean areConnected(SimulatedNode first, SimulatedNode second) {
+        return first.isolated == second.isolated && !second.equals(first.unreachablePeer);
     }
 
-    private List<Node> listPeers(Node node) {
+    private List<SimulatedNode> listPeers(SimulatedNode node) {
         return nodes.stream().filter(other -> !other.equals(node)).toList();
     }
 
-    private Set<String> collectActiveIds(Node leader) {
+    private SimulatedNode getNode(String id) {
+        return Iterables.find(nodes, node -> node.id.equals(id));
+    }
+
+    private Set<String> collectActiveIds(SimulatedNode leader) {
         return collectIds(node -> areConnected(leader, node) && node.gate.hasBound());
     }
 
-    private Set<String> collectIds(Predicate<Node> isSelected) {
+    private Set<String> collectIds(Predicate<SimulatedNode> isSelected) {
         return nodes.stream().filter(isSelected).map(node -> node.id).collect(Collectors.toSet());
     }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTransferTest extends ClusterFixture {
     @Test
@@ -35,9 +37,7 @@ class SnapshotTransferTest extends ClusterFixture {
     @Test
     void learnerCatchesUpAfterItsReplicatorHasStoppedSending() throws IOException, IllegalAccessException {
         String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
-        cluster.stopNode(learnerId);
-        TestCluster.waitUntil(() ->
-                !cluster.waitForLeader().log().getMembership().getAllVoterIds().contains(learnerId));
+        stopUntilDemoted(learnerId);
         cluster.commitUntilSnapshot();
         cluster.commitUntilSnapshot();
         RaftNode leader =
@@ -47,6 +47,32 @@ class SnapshotTransferTest extends ClusterFixture {
 
         cluster.startAllNodes();
 
+        cluster.assertConsistent();
+    }
+
+    /** The leader's heartbeats fail while the learner still downloads, so the leader releases the snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 700, 1_500})
+    void learnerCatchesUpAfterHeartbeatsFailDuringItsDownload(int pauseMs) throws IOException, InterruptedException {
+        String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
+        stopUntilDemoted(learnerId);
+        TestNode leader = cluster.waitForLeader();
+        leader.proposeValue("x".repeat(6 << 20)).join();
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.limitBandwidth(learnerId, 2_000);
+        TestNode learner = cluster.startNode(learnerId);
+        Path download = cluster.getDirectory(learnerId).resolve("snapshots/temp");
+        TestCluster.waitUntil(() -> Files.exists(download));
+
+        cluster.setCallsPaused(leader.id(), learnerId, true);
+        Thread.sleep(pauseMs);
+        cluster.setCallsPaused(leader.id(), learnerId, false);
+
+        TestCluster.waitUntil(() -> {
+            cluster.proposeValues(1, () -> {});
+            return learner.log().getStatus().ready();
+        });
         cluster.assertConsistent();
     }
 

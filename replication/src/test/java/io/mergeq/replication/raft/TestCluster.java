@@ -195,6 +195,12 @@ final class TestCluster implements AutoCloseable {
         proxies.get(List.of(sourceId, targetId)).setPaused(paused);
     }
 
+    /** Stalls the calls in both directions between two nodes. */
+    void blockLink(String firstId, String secondId) {
+        setCallsPaused(firstId, secondId, true);
+        setCallsPaused(secondId, firstId, true);
+    }
+
     /** Limits the bandwidth of the calls that {@code sourceId} makes, and of their responses. */
     void limitBandwidth(String sourceId, int maxBytesPerMs) {
         nodeIds.forEach(targetId -> proxies.get(List.of(sourceId, targetId)).setMaxBytesPerMs(maxBytesPerMs));
