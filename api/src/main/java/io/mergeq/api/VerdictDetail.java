@@ -30,7 +30,8 @@ public record VerdictDetail(
         BUILDS_LOST,
         MERGE_CONFLICT,
         EMPTY_DIFF,
-        PUSH_REJECTED
+        PUSH_REJECTED,
+        INVALID_TARGET_GRAPH
     }
 
     /** Returns {@code message}, followed by the changes that are involved in a conflict. */

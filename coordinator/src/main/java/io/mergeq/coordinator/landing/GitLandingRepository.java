@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Lists;
 import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
@@ -14,6 +15,7 @@ import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteIdentity;
 import java.util.List;
+import java.util.Map;
 
 /** Lands on a real remote, through a mirror. */
 final class GitLandingRepository implements LandingRepository {
@@ -51,6 +53,12 @@ final class GitLandingRepository implements LandingRepository {
     @Override
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException {
         return inspector.countCoveredCommits(tip, commits, changes);
+    }
+
+    @Override
+    public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
+            throws GitException {
+        return inspector.findGraphErrors(tip, commits, changes);
     }
 
     @Override

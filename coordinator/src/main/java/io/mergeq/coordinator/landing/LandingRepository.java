@@ -8,6 +8,7 @@ import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.IntentOutcome;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The lander's only access to git. Calls block, and each may be repeated after an exception. */
@@ -29,6 +30,10 @@ public interface LandingRepository {
 
     /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
     int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) throws GitException;
+
+    /** Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. */
+    Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
+            throws GitException;
 
     /** Pushes {@code intent}, whose members are {@code changes}, and abandons it if that fails. */
     IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException;

@@ -10,6 +10,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -27,16 +28,26 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PrefixBi
         }
         ApplyResult result = repository.createCommits(tip, changes, commitTimeS);
         int coveredCount = repository.countCoveredCommits(tip, result.commits(), changes);
+        Map<ChangeId, String> graphErrors = readRulesVersion() >= RulesVersion.V3
+                ? repository.findGraphErrors(tip, result.commits(), changes)
+                : Map.of();
+        ChangeId firstId = changes.get(0).spec().id();
+        String graphError = graphErrors.get(firstId);
+        if (graphError != null) {
+            rejectChange(firstId, tip, FailureReason.INVALID_TARGET_GRAPH, graphError);
+            return List.of();
+        }
         List<LandingIntent.Member> members = IntStream.range(0, coveredCount)
                 .mapToObj(index -> new LandingIntent.Member(
                         changes.get(index).spec().id(), result.commits().get(index)))
+                .takeWhile(member -> !graphErrors.containsKey(member.change()))
                 // Failing an empty change would fail its stack children, so it lands as an empty commit if it has any.
                 .takeWhile(member -> !result.emptyChanges().contains(member.change()) || hasChild(member.change()))
                 .takeWhile(member -> !result.restoringChanges().contains(member.change())
                         || hasPassedWithRestoration(member.change()))
                 .toList();
         if (members.isEmpty()) {
-            handleUnlandableChange(changes.get(0).spec().id(), tip, result, coveredCount > 0);
+            handleUnlandableChange(firstId, tip, result, coveredCount > 0);
         }
         return members;
     }
@@ -69,7 +80,11 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PrefixBi
     }
 
     private boolean canWidenTargets() {
-        return queue.readState((view, submissions) -> view.getRulesVersion()) >= RulesVersion.V2;
+        return readRulesVersion() >= RulesVersion.V2;
+    }
+
+    private int readRulesVersion() {
+        return queue.readState((view, submissions) -> view.getRulesVersion());
     }
 
     private boolean hasChild(ChangeId parent) {

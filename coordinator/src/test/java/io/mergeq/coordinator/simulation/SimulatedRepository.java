@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergeq.coordinator.landing.LandingRepository;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
@@ -13,6 +14,7 @@ import io.mergeq.git.landing.IntentRemote;
 import io.mergeq.git.landing.RemoteRefs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,11 @@ final class SimulatedRepository implements LandingRepository, IntentRemote {
     @Override
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) {
         return commits.size();
+    }
+
+    @Override
+    public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes) {
+        return Map.of();
     }
 
     @Override

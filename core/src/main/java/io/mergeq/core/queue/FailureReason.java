@@ -13,5 +13,7 @@ public enum FailureReason {
     /** Applying it to the mainline modifies no file. */
     EMPTY_DIFF,
     /** The remote rejected its commit. */
-    PUSH_REJECTED
+    PUSH_REJECTED,
+    /** It makes the target graph invalid. Only rules version 3 and later have this reason. */
+    INVALID_TARGET_GRAPH
 }

@@ -1,5 +1,6 @@
 package io.mergeq.git.landing;
 
+import com.google.common.base.Strings;
 import io.mergeq.config.Limits;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.mainline.LandingIntent;
@@ -55,6 +56,33 @@ public final class MainlineInspector {
             count++;
         }
         return count;
+    }
+
+    /**
+     * Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. Two edits of
+     * the targets file can be valid separately, and a change may have been accepted with a target that another was to add.
+     */
+    public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
+            throws GitException {
+        if (commits.isEmpty()) {
+            return Map.of();
+        }
+        String range = tip + ".." + commits.get(commits.size() - 1);
+        String editingCommits = mirror.getGit()
+                .runCommand("rev-list", "--first-parent", range, "--", TargetAnalyzer.TARGETS_FILE)
+                .output();
+        Map<ChangeId, String> errors = new HashMap<>();
+        for (int index = 0; index < commits.size(); index++) {
+            String commit = commits.get(index);
+            AcceptedBranch change = AcceptedBranch.fromSubmission(changes.get(index));
+            String reason = Strings.nullToEmpty(change.analysis().allTargetsReason());
+            if (editingCommits.contains(commit) || reason.startsWith(DiffAnalysis.GRAPH_ERROR_PREFIX)) {
+                analyzer.analyzeDiff(commit + "^", commit)
+                        .findGraphError()
+                        .ifPresent(error -> errors.put(change.getId(), error));
+            }
+        }
+        return errors;
     }
 
     private boolean isCovered(Submission change, String commit, Set<String> paths) {

@@ -1,5 +1,6 @@
 package io.mergeq.git.submission;
 
+import com.google.common.collect.Iterables;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -28,6 +29,15 @@ record AnalyzedBranch(
             BranchRequest request, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
         return new AnalyzedBranch(
                 request, branch, stack, null, null, new Verdict.Failed(reason, message, null, null, null));
+    }
+
+    /** Returns {@code failure}, or the verdict of a graph that stays invalid after {@code earlierChanges}. */
+    Verdict.@Nullable Failed findFailure(Iterable<Map.Entry<ChangeId, TargetImpact>> earlierChanges) {
+        return diff == null
+                ? failure
+                : diff.findGraphError(Iterables.transform(earlierChanges, Map.Entry::getValue))
+                        .map(error -> new Verdict.Failed(FailureReason.INVALID_TARGET_GRAPH, error, null, null, null))
+                        .orElse(null);
     }
 
     /** Returns the change to accept after {@code earlierChanges}, the changes that the fetched mainline lacks. */

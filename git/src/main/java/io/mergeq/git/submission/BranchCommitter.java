@@ -80,11 +80,12 @@ final class BranchCommitter {
             return Optional.empty();
         }
         ChangeId previousId = analyzed.stack().findPreviousId();
-        var earlierChanges = Iterables.concat(
+        var undecidedChanges = Iterables.concat(
                 view.getImpacts().entrySet(),
                 AcceptedBranch.indexImpacts(landed.getLaterChanges()).entrySet());
-        AcceptedBranch change = analyzed.createChange(
-                Iterables.filter(earlierChanges, entry -> !entry.getKey().equals(previousId)), maxTargetCount);
+        var earlierChanges =
+                Iterables.filter(undecidedChanges, entry -> !entry.getKey().equals(previousId));
+        AcceptedBranch change = analyzed.createChange(earlierChanges, maxTargetCount);
         // Git never merges a reverted merge again, and an older coordinator would land another tree than workers build.
         if (!commitOptions.mergesCommits() && state.rulesVersion() >= RulesVersion.V3) {
             change = new AcceptedBranch(
@@ -108,7 +109,7 @@ final class BranchCommitter {
                 expiresAtMs,
                 previousId,
                 request.administrator(),
-                analyzed.failure(),
+                state.rulesVersion() >= RulesVersion.V3 ? analyzed.findFailure(earlierChanges) : analyzed.failure(),
                 conflictsWithAll
                         ? List.of()
                         : branch.listKeys().stream().map(String::hashCode).toList()));

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One diff with the graphs before and after it. Its methods do no I/O, so they are cheap to repeat when the queue changes. */
 public final class DiffAnalysis {
+    /** Starts the result of {@link #findGraphError()}, which is stored as the reason of a {@link TargetImpact}. */
+    public static final String GRAPH_ERROR_PREFIX = "it makes the target graph invalid: ";
+
     /** The most paths and dependencies that are stored with one change. */
     private static final int MAX_NEW_INPUTS = 2_000;
 
@@ -23,12 +26,14 @@ public final class DiffAnalysis {
     private final TargetGraph after;
     private final List<TargetGraph> linkedInputs;
     private final String sourceName;
-    private final @Nullable String failure;
+    private final @Nullable Failure failure;
     private final List<String> redefinedTargets;
     private final List<Target> newInputs;
 
-    /** Creates an analysis. {@code failure} says why the graphs could not be loaded. */
-    DiffAnalysis(TreeDiff diff, TreeGraph oldGraph, TreeGraph newGraph, String sourceName, @Nullable String failure) {
+    /** Why the graphs could not be loaded. {@code invalidatedByDiff} says that only the graph after the diff is invalid. */
+    record Failure(String message, boolean invalidatedByDiff) {}
+
+    DiffAnalysis(TreeDiff diff, TreeGraph oldGraph, TreeGraph newGraph, String sourceName, @Nullable Failure failure) {
         this.diff = diff;
         this.before = oldGraph.declared();
         this.after = newGraph.declared();
@@ -50,6 +55,21 @@ public final class DiffAnalysis {
                 .map(before::findNewInputs)
                 .filter(target -> target.countInputs() > 0)
                 .toList();
+    }
+
+    /** Returns a message with the file and the line if the diff makes a valid or absent graph invalid. */
+    public Optional<String> findGraphError() {
+        return Optional.ofNullable(failure)
+                .filter(Failure::invalidatedByDiff)
+                .map(error -> GRAPH_ERROR_PREFIX + error.message());
+    }
+
+    /** Like {@link #findGraphError()}, but ignores a missing target that one of {@code pendingImpacts} may add. */
+    public Optional<String> findGraphError(Iterable<TargetImpact> pendingImpacts) {
+        return findGraphError()
+                .filter(error -> Streams.stream(pendingImpacts)
+                        .flatMap(impact -> impact.edit().newInputs().stream())
+                        .noneMatch(target -> error.contains(GraphParser.describeUnknownTarget(target.name()))));
     }
 
     public String computePathDigest() {
@@ -74,7 +94,8 @@ public final class DiffAnalysis {
     /** Like {@link #computeImpact(Map, int)}, for a view of several maps. */
     public TargetImpact computeImpact(Iterable<Map.Entry<ChangeId, TargetImpact>> pendingImpacts, int maxTargetCount) {
         if (failure != null) {
-            return TargetImpact.forAllTargets("target analysis failed: " + failure, GraphEdit.UNKNOWN);
+            return TargetImpact.forAllTargets(
+                    findGraphError().orElse("target analysis failed: " + failure.message()), GraphEdit.UNKNOWN);
         }
         if (newInputs.stream().mapToInt(Target::countInputs).sum() > MAX_NEW_INPUTS) {
             return TargetImpact.forAllTargets(

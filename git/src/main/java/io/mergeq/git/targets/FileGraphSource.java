@@ -4,6 +4,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import io.mergeq.git.TreeEntry;
+import java.util.Set;
 
 /** Reads the graph from the repository's targets file, without a checkout. */
 final class FileGraphSource implements GraphSource {
@@ -11,8 +13,11 @@ final class FileGraphSource implements GraphSource {
     private static final int MAX_FILE_BYTES = 4 << 20;
 
     private final Git git;
-    private final Cache<String, TargetGraph> graphsByBlob =
+    private final Cache<String, ParsedFile> graphsByBlob =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_GRAPHS).build();
+
+    /** A graph that is valid in every tree that has {@code requiredPaths}, its paths that resemble patterns. */
+    private record ParsedFile(TargetGraph graph, Set<String> requiredPaths) {}
 
     FileGraphSource(Git git) {
         this.git = git;
@@ -27,17 +32,21 @@ final class FileGraphSource implements GraphSource {
 
     /** Parses one file at a time, which bounds memory and lets concurrent submissions share the result. */
     private synchronized TargetGraph loadBlob(String blob, String commit) throws GitException {
-        TargetGraph graph = graphsByBlob.getIfPresent(blob);
-        if (graph == null) {
+        ParsedFile file = graphsByBlob.getIfPresent(blob);
+        if (file == null
+                || TreeEntry.findEntries(git, commit, file.requiredPaths()).size()
+                        < file.requiredPaths().size()) {
             GraphParser.checkSize(
                     getName(),
                     Long.parseLong(git.runCommand("cat-file", "-s", blob).getFirstLine()),
                     MAX_FILE_BYTES);
-            graph = GraphParser.parseGraph(
-                    getName(), git.runCommand("cat-file", "blob", blob).output(), new TreePaths(git, commit));
-            graphsByBlob.put(blob, graph);
+            TreePaths paths = new TreePaths(git, commit);
+            TargetGraph graph = GraphParser.parseGraph(
+                    getName(), git.runCommand("cat-file", "blob", blob).output(), paths);
+            file = new ParsedFile(graph, paths.getTestedPaths());
+            graphsByBlob.put(blob, file);
         }
-        return graph;
+        return file.graph();
     }
 
     @Override

@@ -47,6 +47,10 @@ final class GraphParser {
 
     private GraphParser() {}
 
+    static String describeUnknownTarget(String name) {
+        return "'" + name + "' is not the name of a target";
+    }
+
     static void checkSize(String sourceName, long byteCount, int maxByteCount) {
         if (byteCount > maxByteCount) {
             throw new ConfigException(
@@ -108,7 +112,7 @@ final class GraphParser {
                 for (String dependency : target.dependencies()) {
                     if (!sectionsByName.containsKey(dependency)) {
                         throw Objects.requireNonNull(sectionsByName.get(target.name()))
-                                .createFieldError("dependencies", "'" + dependency + "' is not the name of a target");
+                                .createFieldError("dependencies", describeUnknownTarget(dependency));
                     }
                 }
             }

@@ -7,6 +7,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,13 +45,16 @@ public final class TargetAnalyzer {
     /** Reads the diff and the graphs of two commits that are in the mirror. */
     public DiffAnalysis analyzeDiff(String oldCommit, String newCommit) {
         TreeDiff diff = TreeDiff.EMPTY;
+        TreeGraph oldGraph = null;
         try {
             diff = TreeDiff.readDiff(git, oldCommit, newCommit);
-            return new DiffAnalysis(diff, loadGraph(oldCommit), loadGraph(newCommit), source.getName(), null);
-        } catch (IOException | ConfigException e) {
+            oldGraph = loadGraph(oldCommit);
+            return new DiffAnalysis(diff, oldGraph, loadGraph(newCommit), source.getName(), null);
+        } catch (IOException | UncheckedIOException | ConfigException e) {
             LOG.warn("Target analysis of {}..{} failed: {}", oldCommit, newCommit, e.getMessage());
-            return new DiffAnalysis(
-                    diff, TreeGraph.EMPTY, TreeGraph.EMPTY, source.getName(), String.valueOf(e.getMessage()));
+            DiffAnalysis.Failure failure = new DiffAnalysis.Failure(
+                    String.valueOf(e.getMessage()), oldGraph != null && e instanceof ConfigException);
+            return new DiffAnalysis(diff, TreeGraph.EMPTY, TreeGraph.EMPTY, source.getName(), failure);
         }
     }
 

@@ -2,6 +2,7 @@ package io.mergeq.git.targets;
 
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TreePaths implements Predicate<String> {
     private final Git git;
     private final String tree;
+    private final Set<String> testedPaths = new HashSet<>();
     private @Nullable Set<String> paths;
 
     TreePaths(Git git, String tree) {
@@ -25,9 +27,14 @@ final class TreePaths implements Predicate<String> {
                 paths = new HashSet<>(git.runCommand("ls-tree", "-r", "-t", "-z", "--name-only", tree)
                         .splitFields());
             } catch (GitException e) {
-                throw new IllegalArgumentException("cannot be looked up: " + e.getMessage(), e);
+                throw new UncheckedIOException(e.getMessage(), e);
             }
         }
+        testedPaths.add(path);
         return paths.contains(path);
+    }
+
+    Set<String> getTestedPaths() {
+        return Set.copyOf(testedPaths);
     }
 }

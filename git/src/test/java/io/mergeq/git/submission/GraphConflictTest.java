@@ -109,8 +109,12 @@ class GraphConflictTest {
 
     @Test
     void unknownGraphOfPendingChangeMakesLaterChangesConflictUntilItIsFinal() throws IOException {
+        // A change that names a missing target stays pending only if an earlier one adds that target.
+        AcceptedBranch addition = queue.submitNewBranch(
+                "addition", "main", Map.of(TargetAnalyzer.TARGETS_FILE, formatGraph("") + "- {name: W, paths: [w]}\n"));
         AcceptedBranch invalid =
                 queue.submitNewBranch("invalid", "main", Map.of(TargetAnalyzer.TARGETS_FILE, formatGraph("W")));
+        queue.executeCommand(new Command.CancelChange(addition.getId(), "mei", false));
 
         assertThat(invalid.analysis().allTargetsReason())
                 .contains(".mergeq/targets.yaml:4", "'W' is not the name of a target");

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 /** Checks that each failed change has evidence against it, and fewer matching passes than it needs. */
 final class FailureCheck implements PromiseCheck {
     /** The failures that git reports at submission, or once the dependencies are final. */
-    private static final Set<String> GIT_REASONS = Set.of("merge_conflict", "empty_diff", "push_rejected");
+    private static final Set<String> GIT_REASONS =
+            Set.of("merge_conflict", "empty_diff", "push_rejected", "invalid_target_graph");
 
     private final LogState state;
 
