@@ -2,8 +2,8 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.mergeq.config.shell.ShellScript;
 import io.mergeq.git.Mirror;
-import io.mergeq.git.ShellScript;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.FileTrees;
 import io.mergeq.sandbox.Sandbox;
