@@ -59,3 +59,32 @@ the common `grep -q BAD file && exit 1`. So only lists without a condition comma
 
 The first version sent the new payload to workers. In a rolling upgrade, workers of 0.2.0 then lost every build. A build request
 now carries both forms. An old worker does not restore reverted commits, so a pass must say that it did before they land.
+
+## Dependencies that a move reorders
+
+A build of C held A and then B. B became urgent, both landed, and C landed from that build although `merge=union` had put their
+lines in the other order. The differential test found this on one of its two seeds once it moved and held changes.
+
+| Option | Result |
+| --- | --- |
+| Compare the built and the landed tree before the push | Not built. Builds omit unrelated changes, so the trees differ outside the targets, and the rebuild would start late |
+| Refute a build when a move reverses two changes that it includes | Chosen, from rules version 3 |
+
+Holds needed no change: a hold refutes every build that includes the held change, and a release puts it behind all others.
+
+## A parent that is reverted while its child is pending
+
+The parent has no mainline commit at the child's submission. The payload now names the parent, and each merge finds its commit by
+the trailer, also among the speculative commits of a build. The rule above then applies unchanged.
+
+## Hooks whose wording suggests an outage
+
+Dropping the phrases would let a rate limit fail a valid change, because it can decline the landing and accept the empty commit. The
+phrases now call for four more pushes that cannot succeed: empty, landing, landing, empty. A first plan had only one further push of the
+landing, which a limit that declines every third push would have imitated. A hook that declines empty commits and also uses such a
+phrase still counts as an outage, because nothing then separates it from a limit.
+
+## Invalid target graphs
+
+Failing only at submission misses two edits that are invalid together, and wrongly fails a change that names a target which a
+pending change adds. Failing only at landing makes every later change affect all targets meanwhile. Both checks are therefore used.

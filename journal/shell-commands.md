@@ -1,0 +1,33 @@
+# Reporting every failure of a build command
+
+## Problem
+
+Release 0.3 chose shell options by patterns on the command's text. Any `| grep` or `| head` turned `pipefail` off for the whole
+command, and a `test`, `grep` or `exit` anywhere in an `&&` line made it a condition. `make test | head` therefore landed broken code.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `pipefail` everywhere | Not built. `yes \| head -1` fails, and `if lint \| grep -q error` is false exactly when lint reports an error |
+| Accept status 141 | Not built. `head` can end `make test` by SIGPIPE before its first failure |
+| Discard the remaining output of every pipe | Not built. `yes \| head -1` never ends |
+| Insert a relaying command into each pipe | Not built. It shifts `PIPESTATUS`, and waits for a daemon that inherited the pipe |
+| Parse the command. Known text filters may end by SIGPIPE, and other commands run to their end | Chosen |
+
+No parser for Bash was available without native code, so `config.shell` has its own. It only finds statements and inserts text
+around them, and Bash still runs the result. A construct that it cannot parse is refused at start-up.
+
+## What failed
+
+- The first version refused `wait` without an argument, which four of the project's own test commands use. `wait` is now a function
+  that reports failed jobs.
+- `{ while true; do echo y; done || accept; }` ended with status 141, because SIGPIPE ends the shell that runs a builtin. Each filter
+  now has its own subshell.
+
+## Limits
+
+- Three forms are refused, because the text does not say whether a failure is expected: `cmd && break`, `! cmd | grep x` and
+  `{ a; b; } || c`.
+- An endless generator that is not a known filter runs until the build's timeout. That fails the mainline's check too, and hides nothing.
+- Script files, `eval`, traps and here-documents keep the shell's own rules.
