@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.sandbox.LayeredCache.OriginTest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Passes new entries of ccache from one slot's {@link LayeredCache} to the others', under the same conditions on their
@@ -21,6 +23,7 @@ import java.util.Set;
  */
 public final class CompilerCacheExchange {
     private static final List<String> CACHE_PATHS = List.of(".cache/ccache", ".ccache");
+    private static final int MAX_DEPTH = 8;
     private static final int EXPORTS_PER_SLOT = 4;
 
     private final Path directory;
@@ -28,8 +31,8 @@ public final class CompilerCacheExchange {
     private final Deque<Export> exports = new ArrayDeque<>();
     private long nextNumber;
 
-    /** The entries that one build added. {@code importers} are the base directories that have them. */
-    private record Export(Path directory, List<String> origin, Set<Path> importers) {}
+    /** The {@code files} that one build added, relative to {@code directory}. {@code importers} are the bases that have them. */
+    private record Export(Path directory, List<Path> files, List<String> origin, Set<Path> importers) {}
 
     /** Creates an empty exchange for the worker that owns {@code dataDirectory}. */
     public CompilerCacheExchange(Path dataDirectory, int slotCount) {
@@ -41,7 +44,8 @@ public final class CompilerCacheExchange {
     public synchronized void exportEntries(CacheLayer layer, List<String> origin)
             throws IOException, InterruptedException {
         Path upper = layer.getUpperDirectory();
-        if (CACHE_PATHS.stream().noneMatch(path -> Files.exists(upper.resolve(path)))) {
+        List<Path> files = listNewFiles(layer);
+        if (files.isEmpty()) {
             return;
         }
         if (nextNumber == 0) {
@@ -49,11 +53,11 @@ public final class CompilerCacheExchange {
         }
         Path destination = directory.resolve(Long.toString(nextNumber++));
         PrivateFiles.createDirectories(destination);
-        exports.add(new Export(destination, origin, new HashSet<>()));
+        exports.add(new Export(destination, files, origin, new HashSet<>()));
         if (exports.size() > maxExportCount) {
             FileTrees.deletePaths(exports.remove().directory());
         }
-        linkEntries(upper, destination, Path.of(""));
+        linkFiles(files, upper, destination);
     }
 
     /** Returns {@code layer}, whose command has not started, with the entries that it may read. */
@@ -68,9 +72,9 @@ public final class CompilerCacheExchange {
             }
             if (isLanded.testOrigin(export.origin())) {
                 export.importers().add(base);
-                linkEntries(export.directory(), base, Path.of(""));
+                linkFiles(export.files(), export.directory(), base);
             } else if (isReadable.testOrigin(export.origin())) {
-                linkEntries(export.directory(), Files.createDirectories(unlanded), Path.of(""));
+                linkFiles(export.files(), export.directory(), Files.createDirectories(unlanded));
             }
         }
         if (Files.exists(unlanded)) {
@@ -79,21 +83,41 @@ public final class CompilerCacheExchange {
         return new CacheLayer(layer.directory(), lowerDirectories);
     }
 
-    /** Links the regular files of the caches below {@code relativePath} that {@code destination} lacks. */
-    private static void linkEntries(Path source, Path destination, Path relativePath) throws IOException {
-        for (Path entry : LayerMerger.listEntries(source.resolve(relativePath))) {
-            Path path = relativePath.resolve(entry.getFileName());
-            Path link = destination.resolve(path);
-            boolean inCache = CACHE_PATHS.stream().anyMatch(path::startsWith);
-            boolean missing = Files.notExists(link, NOFOLLOW_LINKS);
-            if (inCache && missing && Files.isRegularFile(entry, NOFOLLOW_LINKS)) {
-                Files.createLink(link, entry);
-            } else if ((inCache
-                            || CACHE_PATHS.stream()
-                                    .anyMatch(cache -> Path.of(cache).startsWith(path)))
-                    && Files.isDirectory(entry, NOFOLLOW_LINKS)
-                    && Files.isDirectory(missing ? Files.createDirectory(link) : link, NOFOLLOW_LINKS)) {
-                linkEntries(source, destination, path);
+    /** Omits files of the lower directories. The layer has a copy of each hit, because ccache updates its time. */
+    private static List<Path> listNewFiles(CacheLayer layer) throws IOException {
+        Path upper = layer.getUpperDirectory().toRealPath();
+        List<Path> files = new ArrayList<>();
+        for (String cachePath : CACHE_PATHS) {
+            Path cache = upper.resolve(cachePath);
+            if (Files.isDirectory(cache) && cache.toRealPath().equals(cache)) {
+                try (Stream<Path> entries =
+                        Files.find(cache, MAX_DEPTH, (path, attributes) -> attributes.isRegularFile())) {
+                    entries.map(upper::relativize)
+                            .filter(file -> layer.lowerDirectories().stream()
+                                    .noneMatch(lower -> Files.exists(lower.resolve(file))))
+                            .forEach(files::add);
+                } catch (UncheckedIOException e) {
+                    throw e.getCause();
+                }
+            }
+        }
+        return files;
+    }
+
+    /** Links the {@code files} that {@code destination} lacks, without following a symbolic link there. */
+    private static void linkFiles(List<Path> files, Path source, Path destination) throws IOException {
+        for (Path file : files) {
+            Path link = destination;
+            for (Path name : file) {
+                if (Files.notExists(link, NOFOLLOW_LINKS)) {
+                    Files.createDirectory(link);
+                } else if (Files.isSymbolicLink(link)) {
+                    return;
+                }
+                link = link.resolve(name);
+            }
+            if (Files.notExists(link, NOFOLLOW_LINKS)) {
+                Files.createLink(link, source.resolve(file));
             }
         }
     }
