@@ -1,0 +1,56 @@
+# Caches that unlanded code cannot alter
+
+## Problem
+
+All builds of a worker shared one writable `$HOME`, and all runs of the target command shared one sandbox. A rejected change could leave
+a file that let a later defect land, a `git config --global` that failed a valid change, or an `.npmrc` that corrupted later target
+graphs. `BuildIsolationTest` and `TargetCommandIsolationTest` hold these cases.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Problem |
+| --- | --- |
+| An empty `$HOME` for each build | Every build is cold |
+| A copy of the cache for each build | Its cost follows the cache's size. With hard links, a write in place reaches the original |
+| Extra builds of the mainline that fill the cache | They use processors outside the budget, on each of 1,000 workers |
+| One cache per worker, into which all landed layers merge | Some build always has it mounted, and mixing two builds' files can corrupt a database or a clone |
+| The same checkout path in every slot, so that slots can share Bazel's output base | Make would take another slot's newer object file for up to date |
+| An overlay per build, merged into its slot's cache once its code has landed | Chosen. A merge costs only what the build wrote |
+
+- Debian 12 has bubblewrap 0.8 without its security updates, and that cannot mount overlays. `unshare` mounts it before `bwrap` starts.
+- A layer has landed when each file version that it adds to the mainline has been on the mainline. Trailers would have been simpler, but
+  change ids can be reused after a restore.
+- A build also reads the layers of its own dependencies. Otherwise a deep queue would always build on a cache that is several builds old.
+- An overlay cannot copy up a file whose group is not mapped, so the cache's directory drops an inherited set-group-ID bit.
+- `git clean` leaves named pipes, a `.git` and changed modes in a checkout. Every file whose `ctime` changed is now deleted. A default ACL
+  on a tracked directory still survives.
+
+## Cost
+
+`benchmarks/run build-caches --baseline PROGRAM` compares with release 0.3 on two slots, with a cache of over 300 MB in 30,000 files. The
+figures are the mean slot times of three alternating rounds in milliseconds, on four cores of a busy machine.
+
+| Tool | Variant | Release 0.3 | With layers | Ratio |
+| --- | --- | --- | --- | --- |
+| Maven | | 3,719, 3,800, 4,436 | 3,896, 3,711, 4,331 | 1.00 |
+| Bazel | | 7,029, 6,845, 7,251 | 7,478, 6,343, 7,358 | 1.00 |
+| Make with ccache | Slots share nothing | 1,162, 1,485, 947 | 1,591, 1,383, 1,662 | 1.29 |
+| Make with ccache | Slots exchange ccache's entries | 1,275, 1,132, 1,064 | 1,500, 1,311, 1,373 | 1.21 |
+| Make with ccache | They exchange only new entries (kept) | 1,334, 1,216, 1,102 | 1,678, 1,404, 1,734 | 1.32 |
+
+The three variants differ by less than their rounds do, so the exchange's gain is not established on two slots. It is kept because without
+it every slot compiles every landed file. The remaining 0.2 to 0.4 s has not been profiled. Two causes are known: a build cannot use what a
+concurrent build of its dependency is compiling, and the overlay copies each entry whose time ccache updates. A cold build that writes
+30,000 files took 13 to 15 s instead of 9 to 10 s.
+
+The target command now starts a build tool's server again after each unlanded tree. That cost has not been measured on a large workspace.
+
+## Cached test results
+
+With warm caches, a test that depends on a deleted file outside the repository still passed under Bazel, and under Make with a stamp file in
+`$HOME`. `CachedTestResultsIT` shows both. So did one manual trial of Maven's build cache extension 1.2.0, until `skipCache` was set.
+An empty `$HOME` for checks of the mainline would cover every tool, but not a remote cache. A
+cold check could also exceed the timeout, or pass where a landed change has damaged the cache and every other build fails. Checks therefore
+keep the cache, and get a new checkout and a setting for each of Bazel and Maven.
