@@ -9,15 +9,27 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
     /** Requires that at least one check satisfies {@code matcher}, and that all such checks have passed. */
     public record RequiredCheck(String name, Predicate<Check> matcher) {}
 
-    /** The latest approval or request for changes of a reviewer whom the host counts. */
-    public record Review(String user, boolean approved, String commit) {}
+    /**
+     * The latest approval or request for changes of a reviewer whom the host counts.
+     *
+     * @param baseBranch the branch that the pull request targeted at {@code time}; empty if unknown
+     * @param time on the clock of {@link PullRequest.HeadHistory}
+     */
+    public record Review(String user, boolean approved, String commit, String baseBranch, long time) {
+        public boolean approvesCommit(String headCommit) {
+            return approved && commit.equals(headCommit);
+        }
+    }
 
     /**
      * The latest result of a check on the head commit.
      *
-     * @param appId the GitHub App that reported it, or 0
+     * @param appId the GitHub App that reported it, 0 for none, or {@link #HIDDEN_APP_ID}
      */
-    public record Check(String name, long appId, CommitStatus.State state) {}
+    public record Check(String name, long appId, CommitStatus.State state) {
+        /** Stands for a private App that GitHub does not name, and whose check it calls required. */
+        public static final long HIDDEN_APP_ID = -1;
+    }
 
     /**
      * Describes the first requirement that is not met, or returns null.
@@ -33,7 +45,7 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
         }
         int requiredCount = Math.max(approvalCount, fromFork ? 1 : 0);
         long actualCount = reviews.stream()
-                .filter(review -> review.commit().equals(headCommit))
+                .filter(review -> review.approvesCommit(headCommit))
                 .map(Review::user)
                 .distinct()
                 .count();

@@ -29,7 +29,20 @@ public interface CodeHost {
             Optional<Integer> gitReadsPerSecond,
             double submissionsPerSecond) {}
 
+    /**
+     * How a branch of a landed pull request is still used.
+     *
+     * @param childNumbers the open pull requests that target it; none if it is protected or has moved since
+     * @param deletable whether the host's merge button would delete it
+     */
+    record BranchUsage(List<Long> childNumbers, boolean deletable) {
+        public static final BranchUsage NONE = new BranchUsage(List.of(), false);
+    }
+
     ReadLimits getReadLimits();
+
+    /** Names the rules of the default branch that mergeq cannot apply. Nothing may land while there is one. */
+    List<String> listUnsupportedRules();
 
     /** Returns the name of the branch on which the queue lands. */
     String getDefaultBranch();
@@ -66,6 +79,11 @@ public interface CodeHost {
      * @return false if the call must be repeated after the pull request has been read again
      */
     boolean markMerged(PullRequest pullRequest, String landedCommit);
+
+    /** Reads the use of {@code branch}, which is the head branch of the landed {@code pullRequest}. */
+    BranchUsage readBranchUsage(PullRequest pullRequest, String branch);
+
+    void deleteBranch(String branch);
 
     /**
      * Returns what the repository needs for the queue to work.

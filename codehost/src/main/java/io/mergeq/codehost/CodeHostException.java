@@ -19,4 +19,9 @@ public final class CodeHostException extends RuntimeException {
     public int getHttpStatus() {
         return httpStatus;
     }
+
+    /** Returns whether the host gave no answer, or one that a repetition may change. */
+    public boolean isTransient() {
+        return httpStatus == 0 || httpStatus == 429 || httpStatus > 500;
+    }
 }

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -28,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests that share one rate limit. After the host has reported that limit, requests fail without being sent until
- * the time that it named. Nothing is retried, and redirects are not followed. Thread-safe.
+ * the time that it named. Nothing is retried, and only redirects within the host are followed, as for a renamed repository. Thread-safe.
  */
 public final class JsonClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final int MAX_CONCURRENT_REQUESTS = 16;
     private static final int MAX_ERROR_LENGTH = 300;
+    private static final int MAX_REDIRECT_COUNT = 3;
+    private static final Set<Integer> REDIRECT_STATUSES = Set.of(301, 307, 308);
     private static final long DEFAULT_RATE_LIMIT_DELAY_S = 60;
     private static final long MAX_RATE_LIMIT_DELAY_S = 3_600;
     private static final HttpClient HTTP = HttpClient.newBuilder()
@@ -67,8 +70,17 @@ public final class JsonClient {
 
     /** Like {@link #getJson}, but returns empty for status 404. */
     public Optional<JsonNode> findJson(String path) {
+        return findJson(path, 404);
+    }
+
+    /** Like {@link #getJson}, but returns empty for status 404, and for {@code absentStatus} unless that reports a rate limit. */
+    public Optional<JsonNode> findJson(String path, int absentStatus) {
         HttpResponse<String> response = sendRequest("GET", path, null);
-        return response.statusCode() == 404 ? Optional.empty() : Optional.of(parseBody(response));
+        return response.statusCode() == 404
+                        || (response.statusCode() == absentStatus
+                                && findRateLimitDelayS(response).isEmpty())
+                ? Optional.empty()
+                : Optional.of(parseBody(response));
     }
 
     public JsonNode sendJson(String method, String path, @Nullable Object body) {
@@ -91,12 +103,38 @@ public final class JsonClient {
         }
     }
 
+    /** Suspends requests after a rate limit that only the body of a successful response reported. */
+    public void recordRateLimit() {
+        blockRequests(DEFAULT_RATE_LIMIT_DELAY_S);
+    }
+
+    private void blockRequests(long delayS) {
+        blockedUntilMs.accumulateAndGet(
+                System.currentTimeMillis() + 1_000 * Math.min(delayS, MAX_RATE_LIMIT_DELAY_S), Math::max);
+    }
+
+    /** {@link HttpClient} would follow status 301 with GET, whatever {@code method} is. */
     private HttpResponse<String> sendRequest(String method, String path, @Nullable Object body) {
+        URI url = URI.create(baseUrl + path);
+        for (int count = 0; ; count++) {
+            HttpResponse<String> response = sendOnce(method, url, body);
+            URI target =
+                    response.headers().firstValue("Location").map(url::resolve).orElse(url);
+            if (!REDIRECT_STATUSES.contains(response.statusCode())
+                    || !target.resolve("/").equals(url.resolve("/"))
+                    || count == MAX_REDIRECT_COUNT) {
+                return response;
+            }
+            url = target;
+        }
+    }
+
+    private HttpResponse<String> sendOnce(String method, URI url, @Nullable Object body) {
         if (System.currentTimeMillis() < blockedUntilMs.get()) {
             throw new CodeHostException("the rate limit of " + baseUrl + " is exhausted until "
                     + Instant.ofEpochMilli(blockedUntilMs.get()));
         }
-        HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + path))
+        HttpRequest request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + bearerToken.get())
                 .header("Accept", "application/json")
                 .header("Content-Type", "application/json")
@@ -113,9 +151,7 @@ public final class JsonClient {
         Future<HttpResponse<String>> pendingResponse = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pendingResponse.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            findRateLimitDelayS(response)
-                    .ifPresent(delayS -> blockedUntilMs.accumulateAndGet(
-                            System.currentTimeMillis() + 1_000 * Math.min(delayS, MAX_RATE_LIMIT_DELAY_S), Math::max));
+            findRateLimitDelayS(response).ifPresent(this::blockRequests);
             return response;
         } catch (ExecutionException e) {
             throw new CodeHostException(describeRequest(request) + " failed: " + e.getCause());

@@ -1,5 +1,9 @@
 package io.mergeq.codehost;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param open false once it is closed or merged
  * @param headBranch its branch in the queue's repository; null if its commits are elsewhere, as in a fork
  * @param labelEvent the latest addition of the queue's label; null unless it is open and has that label
- * @param unmetRequirement the first review or check that the default branch requires and {@code headCommit} lacks; it is
- *     evaluated only together with a {@code labelEvent}
+ * @param requirements what the default branch requires of {@code headCommit}; read only together with a {@code labelEvent}
+ * @param history may send a request, unless there is a {@code labelEvent}
+ * @param commitMessage what the host's merge button would propose; may send a request, and needs a {@code labelEvent}
  * @param status mergeq's status on {@code headCommit}
  */
 public record PullRequest(
@@ -22,13 +27,31 @@ public record PullRequest(
         @Nullable String headBranch,
         String headCommit,
         @Nullable LabelEvent labelEvent,
-        @Nullable String unmetRequirement,
+        Requirements requirements,
+        Supplier<HeadHistory> history,
+        Supplier<String> commitMessage,
         @Nullable CommitStatus status) {
     /** The branch that a pull request targets, and its tip, which is empty if the branch was deleted. */
     public record BaseBranch(String name, String commit, boolean isProtected) {}
 
     /** An addition of the queue's label by {@code user}. */
     public record LabelEvent(String id, String user, boolean userCanWrite) {}
+
+    /** The reviews of a pull request, and a function that describes what is missing if only some of them count. */
+    public record Requirements(
+            List<BranchRules.Review> reviews, Function<List<BranchRules.Review>, Optional<String>> evaluator) {
+        public static final Requirements NOT_READ =
+                new Requirements(List.of(), reviews -> Optional.of("its reviews were not read"));
+    }
+
+    /**
+     * What the host recorded about the head branch. Times are positive, and order the events of all pull requests.
+     *
+     * @param rewriteTime the latest event at which the branch may have lost commits, such as a force-push; 0 if none
+     * @param startTime after this, every such event is on record, and there is none; at least {@code rewriteTime}
+     * @param endTime when the pull request was closed, which ends the record; {@link Long#MAX_VALUE} while it is open, and 0 while the record lacks the latest push
+     */
+    public record HeadHistory(long rewriteTime, long startTime, long endTime) {}
 
     public boolean hasPendingStatus() {
         return status != null && status.state() == CommitStatus.State.PENDING;

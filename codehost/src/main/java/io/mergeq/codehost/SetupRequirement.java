@@ -1,6 +1,8 @@
 package io.mergeq.codehost;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,12 @@ public record SetupRequirement(
         public boolean isSatisfied() {
             return state == State.OK || state == State.CONFIGURED;
         }
+    }
+
+    /** Returns one unsatisfied requirement for each of {@code unsupportedRules}. */
+    public static Stream<SetupRequirement> requireRemoval(List<String> unsupportedRules) {
+        return unsupportedRules.stream()
+                .map(rule -> new SetupRequirement("no rule that mergeq cannot apply: " + rule, () -> false, null));
     }
 
     /** Checks the requirement, and if {@code repairs} is set, repairs it where possible. */

@@ -13,18 +13,19 @@ class BranchRulesTest {
     @Test
     void onlyApprovalsOfTheHeadByDistinctUsersCount() {
         BranchRules rules = new BranchRules(2, List.of());
-        Review first = new Review("ada", true, "head");
+        Review first = new Review("ada", true, "head", "main", 1);
         assertThat(rules.findUnmetRequirement(
-                        "head", false, List.of(first, first, new Review("raj", true, "old")), List.of()))
+                        "head", false, List.of(first, first, new Review("raj", true, "old", "main", 1)), List.of()))
                 .contains("1 of 2");
         assertThat(rules.findUnmetRequirement(
-                        "head", false, List.of(first, new Review("raj", true, "head")), List.of()))
+                        "head", false, List.of(first, new Review("raj", true, "head", "main", 1)), List.of()))
                 .isNull();
     }
 
     @Test
     void requestForChangesOutlastsAPush() {
-        List<Review> reviews = List.of(new Review("ada", true, "head"), new Review("raj", false, "old"));
+        List<Review> reviews =
+                List.of(new Review("ada", true, "head", "main", 1), new Review("raj", false, "old", "main", 1));
         assertThat(new BranchRules(1, List.of()).findUnmetRequirement("head", false, reviews, List.of()))
                 .isEqualTo("raj has requested changes");
     }

@@ -39,6 +39,10 @@ final class GiteaApi {
         return repository.listPages(path + (path.contains("?") ? "&" : "?") + "limit=" + limit, limit, pointer);
     }
 
+    String readUserName() {
+        return Json.requireValue(server.getJson("/user"), "/login").asText();
+    }
+
     String readDefaultBranch() {
         return Json.requireValue(repository.getJson(""), "/default_branch").asText();
     }

@@ -33,13 +33,15 @@ public final class GiteaHost implements CodeHost {
     private final Token token;
     private final GiteaApi api;
     private final GiteaReader reader;
+    private final GiteaHeadIndex heads;
 
     public GiteaHost(CodeHostConfig config, LandingConfig landing) {
         this.config = config;
         this.landing = landing;
         this.token = ((CodeHostCredentials.AccessToken) config.credentials()).token();
         this.api = new GiteaApi(config, token);
-        this.reader = new GiteaReader(api, config.label());
+        this.reader = new GiteaReader(api, config.label(), landing);
+        this.heads = new GiteaHeadIndex(api);
     }
 
     @Override
@@ -84,7 +86,12 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public void requireAvailability() {
-        GiteaRules.readRules(api);
+        GiteaRules.readRules(api, landing);
+    }
+
+    @Override
+    public List<String> listUnsupportedRules() {
+        return reader.getRules().unsupportedRules();
     }
 
     @Override
@@ -141,6 +148,29 @@ public final class GiteaHost implements CodeHost {
         api.repository.sendJson(
                 "POST", path + "/merge", Map.of("Do", "manually-merged", "MergeCommitID", landedCommit));
         return true;
+    }
+
+    @Override
+    public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
+        Supplier<List<JsonNode>> children = ConcurrentReads.startRead(
+                () -> api.listPages("/pulls?state=open&base_branch=" + JsonClient.encodeText(branch)));
+        return api.repository
+                .findJson(GiteaApi.formatBranchPath(branch))
+                .filter(json -> !json.path("protected").asBoolean()
+                        && json.at("/commit/id").asText().equals(pullRequest.headCommit()))
+                .map(json -> new BranchUsage(
+                        children.get().stream()
+                                .filter(child -> child.at("/base/ref").asText().equals(branch))
+                                .map(child -> child.path("number").asLong())
+                                .toList(),
+                        reader.getRules().deletesBranches()
+                                && !heads.hasOtherPullRequest(pullRequest.number(), branch)))
+                .orElse(BranchUsage.NONE);
+    }
+
+    @Override
+    public void deleteBranch(String branch) {
+        api.repository.sendJson("DELETE", GiteaApi.formatBranchPath(branch), null);
     }
 
     @Override

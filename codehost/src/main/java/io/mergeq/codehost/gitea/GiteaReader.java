@@ -10,18 +10,15 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pull requests from Gitea, with four requests in two round trips for a labelled one. Thread-safe. */
+/** Reads pull requests from Gitea, with four requests in three round trips for a labelled one. Thread-safe. */
 final class GiteaReader {
     /** How long an edit of the branch protection or of a user's permission can go unnoticed. */
     private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(2);
@@ -29,18 +26,21 @@ final class GiteaReader {
     private final GiteaApi api;
     private final String label;
     private final Supplier<GiteaRules> rules;
-    private final Supplier<Set<String>> writers;
+    private final Supplier<String> botName;
+    private final GiteaWriters writers;
+    private final GiteaMessages messages;
 
-    GiteaReader(GiteaApi api, String label) {
+    GiteaReader(GiteaApi api, String label, LandingConfig landing) {
         this.api = api;
         this.label = label;
-        this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api), SETTINGS_MAX_AGE);
-        // The possible assignees are the writers, including those whose team has permissions by unit.
-        this.writers = Suppliers.memoizeWithExpiration(
-                () -> Json.streamElements(api.repository.getJson("/assignees"))
-                        .map(user -> user.path("login").asText())
-                        .collect(Collectors.toSet()),
-                SETTINGS_MAX_AGE);
+        this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api, landing), SETTINGS_MAX_AGE);
+        this.botName = Suppliers.memoize(api::readUserName);
+        this.writers = new GiteaWriters(api, SETTINGS_MAX_AGE);
+        this.messages = new GiteaMessages(api, landing.mergeMethod());
+    }
+
+    GiteaRules getRules() {
+        return rules.get();
     }
 
     String getDefaultBranch() {
@@ -64,15 +64,21 @@ final class GiteaReader {
         Supplier<List<JsonNode>> statuses = headCommit.isEmpty()
                 ? List::of
                 : startRead(() -> api.listPages("/commits/" + headCommit + "/status", "/statuses"));
+        Supplier<GiteaTimeline> timeline = Suppliers.memoize(() -> GiteaTimeline.readTimeline(api, number));
+        boolean labelled = open && Json.containsName(pull.path("labels"), label);
+        // The reviews are read before the timeline, so that it holds their events.
+        List<JsonNode> reviews = labelled ? api.listPages("/pulls/" + number + "/reviews") : List.of();
         PullRequest.LabelEvent labelEvent = null;
-        String unmetRequirement = null;
-        if (open && Json.containsName(pull.path("labels"), label)) {
-            Supplier<Set<String>> writerNames = startRead(writers);
-            Supplier<List<JsonNode>> reviews = startRead(() -> api.listPages("/pulls/" + number + "/reviews"));
-            // Without a page number, Gitea returns the whole timeline.
-            JsonNode timeline = api.repository.getJson("/issues/" + number + "/timeline");
-            labelEvent = findLabelEvent(timeline, writerNames.get());
-            unmetRequirement = findUnmetRequirement(pull, timeline, reviews.get(), statuses.get());
+        PullRequest.Requirements requirements = PullRequest.Requirements.NOT_READ;
+        if (labelled) {
+            labelEvent = timeline.get()
+                    .findLabelEvent(label)
+                    .map(event -> new PullRequest.LabelEvent(
+                            event.path("id").asText(),
+                            event.at("/user/login").asText(),
+                            writers.canWrite(pull, timeline.get(), event)))
+                    .orElse(null);
+            requirements = readRequirements(pull, timeline.get(), reviews, statuses.get());
         }
         return new PullRequest(
                 number,
@@ -84,7 +90,9 @@ final class GiteaReader {
                 headBranch,
                 headCommit,
                 labelEvent,
-                unmetRequirement,
+                requirements,
+                () -> timeline.get().computeHistory(open, headCommit, botName.get()),
+                () -> messages.composeMessage(pull, reviews, getDefaultBranch()),
                 statuses.get().stream()
                         .filter(GiteaReader::isOwnStatus)
                         .findFirst()
@@ -96,7 +104,7 @@ final class GiteaReader {
     }
 
     /** Readers can push to {@code refs/for/BRANCH}, which creates a pull request whose head is not a branch. */
-    private static @Nullable String findHeadBranch(JsonNode pull) {
+    static @Nullable String findHeadBranch(JsonNode pull) {
         String ref = pull.at("/head/ref").asText();
         return pull.at("/head/repo_id").equals(pull.at("/base/repo_id")) && !ref.startsWith("refs/") ? ref : null;
     }
@@ -111,23 +119,10 @@ final class GiteaReader {
         return new PullRequest.BaseBranch(name, base.path("sha").asText(), isProtected);
     }
 
-    private PullRequest.@Nullable LabelEvent findLabelEvent(JsonNode timeline, Set<String> writerNames) {
-        // The body of a label's addition is "1".
-        return Json.streamElements(timeline)
-                .filter(event -> event.at("/label/name").asText().equals(label)
-                        && event.path("body").asText().equals("1"))
-                .max(Comparator.comparingLong(event -> event.path("id").asLong()))
-                .map(event -> {
-                    String user = event.at("/user/login").asText();
-                    return new PullRequest.LabelEvent(event.path("id").asText(), user, writerNames.contains(user));
-                })
-                .orElse(null);
-    }
-
-    private @Nullable String findUnmetRequirement(
-            JsonNode pull, JsonNode timeline, List<JsonNode> reviewNodes, List<JsonNode> statuses) {
+    private PullRequest.Requirements readRequirements(
+            JsonNode pull, GiteaTimeline timeline, List<JsonNode> reviewNodes, List<JsonNode> statuses) {
         GiteaRules protection = rules.get();
-        Set<Long> directReviewIds = collectDirectReviewIds(pull, timeline);
+        List<String> obstacles = new ArrayList<>(listOpenDependencies(pull, timeline));
         List<BranchRules.Review> reviews = new ArrayList<>();
         for (JsonNode review : reviewNodes) {
             // Only the latest review of a user is official. The field "stale" lags a push, so commits are compared.
@@ -137,36 +132,45 @@ final class GiteaReader {
             String state = review.path("state").asText();
             String reviewer =
                     review.at("/user/login").asText(review.at("/team/name").asText());
+            long time = timeline.findReviewTime(review.path("id").asLong());
+
+            String baseBranch = time == 0
+                    ? ""
+                    : timeline.findBaseBranch(time, pull.at("/base/ref").asText());
+            // A review against another branch is official by that branch's rule.
             boolean approved = state.equals("APPROVED")
-                    && (protection.isKnownApprover(reviewer)
-                            || directReviewIds.contains(review.path("id").asLong()));
+                    && (protection.isKnownApprover(reviewer) || baseBranch.equals(protection.defaultBranch()));
             if (approved || state.equals("REQUEST_CHANGES")) {
                 reviews.add(new BranchRules.Review(
-                        reviewer, approved, review.path("commit_id").asText()));
+                        reviewer, approved, review.path("commit_id").asText(), baseBranch, time));
             } else if (state.equals("REQUEST_REVIEW") && protection.blocksOnReviewRequests()) {
-                return "the requested review by " + reviewer + " is missing";
+                obstacles.add("the requested review by " + reviewer + " is missing");
             }
         }
         List<BranchRules.Check> checks = statuses.stream()
                 .filter(status -> !isOwnStatus(status))
                 .map(status -> new BranchRules.Check(status.path("context").asText(), 0, parseState(status)))
                 .toList();
-        return protection
-                .rules()
-                .findUnmetRequirement(pull.at("/head/sha").asText(), findHeadBranch(pull) == null, reviews, checks);
+        String headCommit = pull.at("/head/sha").asText();
+        boolean fromFork = findHeadBranch(pull) == null;
+        return new PullRequest.Requirements(
+                reviews,
+                counted -> obstacles.stream()
+                        .findFirst()
+                        .or(() -> Optional.ofNullable(
+                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))));
     }
 
-    /** Returns the reviews made while the base was the default branch. Others are official by another branch's rule. */
-    private Set<Long> collectDirectReviewIds(JsonNode pull, JsonNode timeline) {
-        Set<Long> ids = new HashSet<>();
-        for (JsonNode event : timeline) {
-            if (event.path("type").asText().equals("change_target_branch")) {
-                ids.clear();
-            } else if (event.path("type").asText().equals("review")) {
-                ids.add(event.path("review_id").asLong());
-            }
+    private List<String> listOpenDependencies(JsonNode pull, GiteaTimeline timeline) {
+        if (!timeline.hasEverHadDependency() || !rules.get().usesDependencies()) {
+            return List.of();
         }
-        return pull.at("/base/ref").asText().equals(getDefaultBranch()) ? ids : Set.of();
+        return api.listPages("/issues/" + pull.path("number").asLong() + "/dependencies").stream()
+                .filter(issue -> !issue.path("state").asText().equals("closed"))
+                .map(issue ->
+                        "it depends on " + issue.at("/repository/full_name").asText() + "#"
+                                + issue.path("number").asLong() + ", which is open")
+                .toList();
     }
 
     private static boolean isOwnStatus(JsonNode status) {

@@ -5,12 +5,16 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
+import io.mergeq.config.LandingConfig;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +22,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocksOnReviewRequests whether an unanswered request for an official review prevents a merge
  * @param approvers the users on the allowlist for approvals; null if every writer may approve
+ * @param usesDependencies whether an open dependency prevents a merge
+ * @param deletesBranches whether the merge button deletes the head branch by default
  */
 record GiteaRules(
         String defaultBranch,
         BranchRules rules,
         boolean blocksOnReviewRequests,
-        @Nullable List<String> approvers) {
-    static GiteaRules readRules(GiteaApi api) {
-        String name = api.readDefaultBranch();
+        @Nullable List<String> approvers,
+        boolean usesDependencies,
+        boolean deletesBranches,
+        List<String> unsupportedRules) {
+    /**
+     * The fields of a rule in Gitea 1.25. mergeq applies those for reviews and checks, and Gitea applies those for signatures and
+     * files to its pushes. {@code block_on_outdated_branch} is met because every build includes the latest mainline.
+     */
+    private static final Pattern KNOWN_FIELD =
+            Pattern.compile("(branch|rule)_name|priority|(cre|upd)ated_at|enable_(force_)?push|.*(white|allow)list.*"
+                    + "|enable_status_check|status_check_contexts|required_approvals|(dismiss|ignore)_stale_approvals|require_signed_commits|(un)?protected_file_patterns"
+                    + "|block_(admin_merge_override|on_(rejected_reviews|official_review_requests|outdated_branch))");
+
+    static GiteaRules readRules(GiteaApi api, LandingConfig landing) {
+        JsonNode repository = api.repository.getJson("");
+        String name = Json.requireValue(repository, "/default_branch").asText();
         JsonNode branch = api.repository.getJson(GiteaApi.formatBranchPath(name));
         List<String> patterns = Json.listTexts(branch.path("status_check_contexts"));
         if (!branch.path("enable_status_check").asBoolean()) {
@@ -42,7 +61,22 @@ record GiteaRules(
                 rule.path("block_on_official_review_requests").asBoolean(),
                 rule.path("enable_approvals_whitelist").asBoolean()
                         ? Json.listTexts(rule.path("approvals_whitelist_username"))
-                        : null);
+                        : null,
+                repository.at("/internal_tracker/enable_issue_dependencies").asBoolean(),
+                repository.path("default_delete_branch_after_merge").asBoolean(),
+                listUnsupportedRules(repository, rule, landing.mergeMethod()));
+    }
+
+    static List<String> listUnsupportedRules(JsonNode repository, JsonNode rule, LandingConfig.MergeMethod method) {
+        String styleField = method == LandingConfig.MergeMethod.MERGE ? "allow_merge_commits" : "allow_squash_merge";
+        return Stream.concat(
+                        repository.path(styleField).asBoolean()
+                                ? Stream.empty()
+                                : Stream.of("the repository's ban of the merge method " + method
+                                        + "; enable it, or change --merge-method"),
+                        Json.listUnknownSettings(rule, KNOWN_FIELD).stream()
+                                .map(field -> "the branch protection's setting " + field))
+                .toList();
     }
 
     /** Returns whether {@code writer} is known to be a permitted approver. Members of permitted teams are not known. */
@@ -62,14 +96,18 @@ record GiteaRules(
         return api.repository.getJson(GiteaApi.formatProtectionPath(ruleName));
     }
 
-    /** Parses a glob whose wildcards also match slashes. An invalid one matches only its own text. */
     static BranchRules.RequiredCheck parsePattern(String pattern) {
+        Predicate<String> glob = parseGlob(pattern);
+        return new BranchRules.RequiredCheck(pattern, check -> glob.test(check.name()));
+    }
+
+    /** Parses a glob whose wildcards also match slashes. An invalid one matches only its own text. */
+    static Predicate<String> parseGlob(String pattern) {
         try {
             PathMatcher matcher = FileSystems.getDefault().getPathMatcher("glob:" + encodeAsFileName(pattern));
-            return new BranchRules.RequiredCheck(
-                    pattern, check -> matcher.matches(Path.of(encodeAsFileName(check.name()))));
+            return name -> matcher.matches(Path.of(encodeAsFileName(name)));
         } catch (PatternSyntaxException e) {
-            return new BranchRules.RequiredCheck(pattern, check -> check.name().equals(pattern));
+            return pattern::equals;
         }
     }
 

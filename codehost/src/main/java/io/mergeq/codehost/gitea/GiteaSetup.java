@@ -2,6 +2,7 @@ package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Streams;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.SetupRequirement;
@@ -9,14 +10,16 @@ import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Checks and configures a Gitea repository. Repairs keep the existing entries of every allowlist. */
+/** Checks and configures a Gitea repository. Repairs keep the existing entries of every allowlist, and edit no pattern rule. */
 final class GiteaSetup {
     private static final List<String> WEBHOOK_EVENTS =
             List.of("pull_request", "pull_request_label", "pull_request_sync", "pull_request_review", "status");
@@ -33,7 +36,7 @@ final class GiteaSetup {
         this.landing = landing;
         this.bot = bot;
         this.administrator = administrator;
-        this.botName = Json.requireValue(bot.server.getJson("/user"), "/login").asText();
+        this.botName = bot.readUserName();
         this.defaultBranch = administrator.readDefaultBranch();
     }
 
@@ -82,8 +85,37 @@ final class GiteaSetup {
                                         .path("require_signed_commits")
                                         .asBoolean(),
                         null));
-        return Stream.concat(settings, webhookUrls.stream().map(this::requireWebhook))
+        JsonNode repository = administrator.repository.getJson("");
+        return Streams.concat(
+                        settings,
+                        requireTeamAccess(),
+                        SetupRequirement.requireRemoval(GiteaRules.listUnsupportedRules(
+                                repository, readProtectionIfPermitted(), landing.mergeMethod())),
+                        webhookUrls.stream().map(this::requireWebhook))
                 .toList();
+    }
+
+    /** Without the permission, the requirements for the allowlists show the refusal. */
+    private JsonNode readProtectionIfPermitted() {
+        try {
+            return readProtection(defaultBranch);
+        } catch (CodeHostException e) {
+            if (e.getHttpStatus() != 403) {
+                throw e;
+            }
+            return MissingNode.getInstance();
+        }
+    }
+
+    private Stream<SetupRequirement> requireTeamAccess() {
+        GiteaWriters.Teams teams = GiteaWriters.Teams.readTeams(administrator);
+        return teams.writers().stream()
+                .filter(team -> teams.hasLabellers())
+                .map(team -> new SetupRequirement(
+                        botName + " is in team " + team.path("name").asText()
+                                + " and its token has the scope read:organization, because another team may add labels but not write code",
+                        () -> GiteaWriters.canListMembers(bot, team),
+                        null));
     }
 
     /** No request lists a token's scopes. Gitea checks them before it refuses this request's invalid body. */
@@ -122,6 +154,18 @@ final class GiteaSetup {
     private void writeAllowlists(String branch, List<String> actions) {
         JsonNode rule = readProtection(branch);
         Map<String, Object> fields = new HashMap<>();
+        boolean ownRule = rule.path("rule_name").asText().equals(branch);
+        if (rule.isMissingNode()) {
+            fields.putAll(Map.of("required_approvals", 1, "block_on_rejected_reviews", true));
+        } else if (!ownRule) {
+            // A pattern covers other branches too. The branch gets a rule of its own, which takes precedence.
+            if (branch.equals(defaultBranch)) {
+                rule.properties().forEach(field -> fields.put(field.getKey(), field.getValue()));
+            }
+            // Gitea replaces the priority 0 by the lowest one.
+            fields.put("priority", Math.min(-1, rule.path("priority").asLong() - 1));
+        }
+        fields.put("rule_name", branch);
         for (String action : actions) {
             Set<String> users = new TreeSet<>(listAllowedUsers(rule, action));
             users.add(botName);
@@ -129,14 +173,11 @@ final class GiteaSetup {
             fields.put("enable_" + getAllowlistName(action), true);
             fields.put(getAllowlistName(action) + "_usernames", users);
         }
-        if (rule.isMissingNode()) {
-            fields.putAll(Map.of("rule_name", branch, "required_approvals", 1, "block_on_rejected_reviews", true));
-            administrator.repository.sendJson("POST", "/branch_protections", fields);
+        String path = GiteaApi.formatProtectionPath(branch);
+        if (ownRule || administrator.repository.findJson(path).isPresent()) {
+            administrator.repository.sendJson("PATCH", path, fields);
         } else {
-            administrator.repository.sendJson(
-                    "PATCH",
-                    GiteaApi.formatProtectionPath(rule.path("rule_name").asText()),
-                    fields);
+            administrator.repository.sendJson("POST", "/branch_protections", fields);
         }
     }
 
@@ -148,17 +189,18 @@ final class GiteaSetup {
         return action + (action.equals("force_push") ? "_allowlist" : "_whitelist");
     }
 
-    /** Returns the rule in effect, which may be a pattern, or the rule named {@code branch} if that branch does not exist. */
+    /** Returns the rule in effect, which may be a pattern. If {@code branch} does not exist, it is the first that may match. */
     private JsonNode readProtection(String branch) {
-        String ruleName = administrator
+        Optional<String> ruleName = administrator
                 .repository
                 .findJson(GiteaApi.formatBranchPath(branch))
-                .map(json -> json.path("effective_branch_protection_name").asText())
-                .filter(name -> !name.isEmpty())
-                .orElse(branch);
-        return administrator
-                .repository
-                .findJson(GiteaApi.formatProtectionPath(ruleName))
+                .map(json -> json.path("effective_branch_protection_name").asText());
+        return Json.streamElements(administrator.repository.getJson("/branch_protections"))
+                .filter(rule -> ruleName.map(rule.path("rule_name").asText()::equals)
+                        .orElseGet(() -> GiteaRules.parseGlob(
+                                        rule.path("rule_name").asText())
+                                .test(branch)))
+                .min(Comparator.comparingLong(rule -> rule.path("priority").asLong()))
                 .orElse(MissingNode.getInstance());
     }
 

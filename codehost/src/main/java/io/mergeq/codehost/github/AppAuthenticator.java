@@ -66,11 +66,24 @@ final class AppAuthenticator {
 
     private String createInstallationToken() {
         String name = config.repository().substring(config.repository().indexOf('/') + 1);
-        JsonNode response = appClient.sendJson(
-                "POST",
-                "/app/installations/" + readInstallation().path("id").asLong() + "/access_tokens",
-                Map.of("repositories", List.of(name)));
-        return Json.requireValue(response, "/token").asText();
+        String path = "/app/installations/" + readInstallation().path("id").asLong() + "/access_tokens";
+        try {
+            return requestToken(path, Map.of("repositories", List.of(name)));
+        } catch (CodeHostException e) {
+            if (e.getHttpStatus() != 422) {
+                throw e;
+            }
+            // The repository has been renamed. Its old URL leads to its id.
+            String token = requestToken(path, Map.of("permissions", Map.of("metadata", "read")));
+            JsonNode id = Json.requireValue(
+                    JsonClient.forRepository(config, () -> token).getJson(""), "/id");
+            return requestToken(path, Map.of("repository_ids", List.of(id)));
+        }
+    }
+
+    private String requestToken(String path, Map<String, Object> scope) {
+        return Json.requireValue(appClient.sendJson("POST", path, scope), "/token")
+                .asText();
     }
 
     private String createJwt() {

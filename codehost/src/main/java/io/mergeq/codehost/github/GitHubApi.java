@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -16,10 +17,19 @@ import java.util.stream.Collectors;
 final class GitHubApi {
     private static final int PAGE_SIZE = 100;
 
+    /** GitHub hides a private App, and a workflow without the permission for Actions. The rest of the response is valid. */
+    private static final Set<String> OPTIONAL_FIELDS = Set.of("app", "actor", "workflowRun");
+
     final AppAuthenticator app;
 
     /** Resolves paths against the repository. */
     final JsonClient repository;
+
+    /** Like {@link #repository}, but a limit on creating content does not suspend reads. */
+    final JsonClient repositoryWrites;
+
+    /** Resolves paths against the root of the REST API. */
+    final JsonClient server;
 
     private final JsonClient graphQl;
     private final Map<String, Object> repositoryVariables;
@@ -27,6 +37,8 @@ final class GitHubApi {
     GitHubApi(CodeHostConfig config) {
         app = new AppAuthenticator(config);
         repository = JsonClient.forRepository(config, app::getInstallationToken);
+        repositoryWrites = JsonClient.forRepository(config, app::getInstallationToken);
+        server = new JsonClient(config.getApiUrl().toString(), app::getInstallationToken);
         graphQl = new JsonClient(
                 config.getApiUrl().toString().replaceFirst("/v3$", "") + "/graphql", app::getInstallationToken);
         String[] names = config.repository().split("/", 2);
@@ -56,10 +68,20 @@ final class GitHubApi {
         String query = "query(" + declarations + ") { repository(owner: $owner, name: $name) { " + selection + " } }";
         JsonNode response = graphQl.sendJson("POST", "", Map.of("query", query, "variables", allVariables));
         for (JsonNode error : response.path("errors")) {
-            if (!error.path("type").asText().equals("NOT_FOUND")
-                    || error.path("path").size() != 2) {
-                throw new CodeHostException(
-                        "a GraphQL query failed: " + error.path("message").asText());
+            String type = error.path("type").asText();
+            String message = error.path("message").asText();
+            JsonNode path = error.path("path");
+            if (type.startsWith("RATE_LIMIT") || message.contains("rate limit")) {
+                graphQl.recordRateLimit();
+            }
+            boolean tolerated = type.equals("NOT_FOUND")
+                    ? path.size() == 2
+                    : type.equals("FORBIDDEN")
+                            && OPTIONAL_FIELDS.contains(
+                                    path.path(path.size() - 1).asText());
+            if (!tolerated) {
+                throw new CodeHostException("a GraphQL query failed"
+                        + (path.isEmpty() ? "" : " at " + String.join(".", Json.listTexts(path))) + ": " + message);
             }
         }
         return Json.requireValue(response, "/data/repository");

@@ -1,5 +1,7 @@
 package io.mergeq.codehost.github;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +42,16 @@ public final class GitHubHost implements CodeHost {
 
     private static final int LEADER_GIT_READS_PER_SECOND = 6;
 
-    /** At most 1,200 batches an hour, each for one point, and one more if it reads permissions. */
-    private static final ReadLimits READ_LIMITS = new ReadLimits(
-            GitHubReader.BATCH_SIZE, 1, Duration.ofSeconds(3), Optional.of(LEADER_GIT_READS_PER_SECOND), 1);
+    /** At most 1,200 batches an hour, each for one or two points, and one more if it reads permissions. */
+    private static final Duration MIN_READ_INTERVAL = Duration.ofSeconds(3);
+
+    /** GitHub ends a query after 10 seconds with one of these statuses. */
+    private static final Set<Integer> TIMEOUT_STATUSES = Set.of(502, 504);
+
+    /** After a timeout, the batch size is halved. It then grows by one pull request in each such period. */
+    private static final Duration BATCH_GROWTH_INTERVAL = Duration.ofMinutes(1);
+
+    private record BatchLimit(int size, Instant since) {}
 
     /** A new leader does not know its predecessor's writes. With a short window, both together stay below 80 a minute. */
     private static final Duration WRITE_WINDOW = Duration.ofSeconds(5);
@@ -63,11 +73,13 @@ public final class GitHubHost implements CodeHost {
             .expireAfterAccess(MERGE_DETECTION_TIMEOUT)
             .build(CacheLoader.from(() -> Instant.now().plus(MERGE_DETECTION_TIMEOUT)));
 
+    private volatile BatchLimit batchLimit = new BatchLimit(GitHubReader.BATCH_SIZE, Instant.now());
+
     public GitHubHost(CodeHostConfig config, LandingConfig landing) {
         this.landing = landing;
         this.config = config;
         this.api = new GitHubApi(config);
-        this.reader = new GitHubReader(api, config.label());
+        this.reader = new GitHubReader(api, config.label(), landing);
     }
 
     /** Returns the git reads a second that remain for all workers. A follower only fetches once in 10 seconds. */
@@ -77,7 +89,20 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public ReadLimits getReadLimits() {
-        return READ_LIMITS;
+        BatchLimit limit = batchLimit;
+        long size =
+                limit.size() + Duration.between(limit.since(), Instant.now()).dividedBy(BATCH_GROWTH_INTERVAL);
+        return new ReadLimits(
+                (int) Math.max(1, Math.min(size, GitHubReader.BATCH_SIZE)),
+                1,
+                MIN_READ_INTERVAL,
+                Optional.of(LEADER_GIT_READS_PER_SECOND),
+                1);
+    }
+
+    @Override
+    public List<String> listUnsupportedRules() {
+        return reader.getRules().unsupportedRules();
     }
 
     @Override
@@ -97,9 +122,20 @@ public final class GitHubHost implements CodeHost {
 
     @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
-        return Lists.partition(numbers, GitHubReader.BATCH_SIZE).stream()
-                .flatMap(batch -> reader.readBatch(batch).stream())
+        return Lists.partition(numbers, getReadLimits().batchSize()).stream()
+                .flatMap(batch -> readBatch(batch).stream())
                 .collect(Collectors.toMap(PullRequest::number, Function.identity()));
+    }
+
+    private List<PullRequest> readBatch(List<Long> numbers) {
+        try {
+            return reader.readBatch(numbers);
+        } catch (CodeHostException e) {
+            if (TIMEOUT_STATUSES.contains(e.getHttpStatus()) && numbers.size() > 1) {
+                batchLimit = new BatchLimit(numbers.size() / 2, Instant.now());
+            }
+            throw e;
+        }
     }
 
     @Override
@@ -160,14 +196,38 @@ public final class GitHubHost implements CodeHost {
     public void retargetPullRequest(long number) {
         // Landing waits for this write, so it may use the margin between writeLimit and GitHub's limit.
         writeLimit.tryAcquire();
-        api.repository.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+        Runnable update =
+                () -> api.repositoryWrites.sendJson("PATCH", "/pulls/" + number, Map.of("base", getDefaultBranch()));
+        try {
+            update.run();
+        } catch (CodeHostException e) {
+            // GitHub refuses a new base for the member of a native stack, and can only dissolve the whole stack.
+            JsonNode stack = e.getHttpStatus() == 422
+                    ? api.repository.getJson("/pulls/" + number).at("/stack/number")
+                    : MissingNode.getInstance();
+            if (!stack.isNumber()) {
+                throw e;
+            }
+            api.repositoryWrites.sendJson("POST", "/stacks/" + stack.asLong() + "/unstack", null);
+            update.run();
+        }
+    }
+
+    @Override
+    public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
+        // The call is repeated until GitHub has detected the merge.
+        return awaitsDetection(pullRequest) ? BranchUsage.NONE : reader.readBranchUsage(pullRequest, branch);
+    }
+
+    @Override
+    public void deleteBranch(String branch) {
+        sendWrite("DELETE", "/git/refs/" + JsonClient.encodeText("heads/" + branch), null);
     }
 
     /** No request marks a pull request as merged. GitHub detects a merge commit, and a squashed pull request is closed. */
     @Override
     public boolean markMerged(PullRequest pullRequest, String landedCommit) {
-        if (landing.mergeMethod() == LandingConfig.MergeMethod.MERGE
-                && Instant.now().isBefore(detectionDeadlines.getUnchecked(landedCommit))) {
+        if (awaitsDetection(pullRequest)) {
             return false;
         }
         sendWrite("PATCH", "/pulls/" + pullRequest.number(), Map.of("state", "closed"));
@@ -179,14 +239,20 @@ public final class GitHubHost implements CodeHost {
         JsonClient administrator = administratorToken
                 .map(token -> JsonClient.forRepository(config, token::value))
                 .orElse(api.repository);
-        return new GitHubSetup(config, api, administrator).listRequirements(webhookUrls);
+        return new GitHubSetup(config, landing, api, administrator).listRequirements(webhookUrls);
+    }
+
+    private boolean awaitsDetection(PullRequest landed) {
+        return landed.open()
+                && landing.mergeMethod() == LandingConfig.MergeMethod.MERGE
+                && Instant.now().isBefore(detectionDeadlines.getUnchecked(landed.headCommit()));
     }
 
     private void sendWrite(String method, String path, @Nullable Object body) {
         if (!writeLimit.tryAcquire()) {
             throw createWriteLimitError();
         }
-        api.repository.sendJson(method, path, body);
+        api.repositoryWrites.sendJson(method, path, body);
     }
 
     private static CodeHostException createWriteLimitError() {

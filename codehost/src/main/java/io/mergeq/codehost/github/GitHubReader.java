@@ -4,16 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,42 +28,41 @@ final class GitHubReader {
     private static final Duration SETTINGS_MAX_AGE = Duration.ofMinutes(1);
 
     private static final int MAX_CHECK_RUN_ID_COUNT = 50_000;
-    private static final Set<String> WRITE_PERMISSIONS = Set.of("WRITE", "MAINTAIN", "ADMIN");
 
-    private static final String CHECKS_SELECTION = """
-            statusCheckRollup {
-              contexts(%s) {
-                pageInfo { hasNextPage endCursor }
-                nodes {
-                  ... on CheckRun { databaseId name conclusion title detailsUrl checkSuite { app { databaseId } } }
-                  ... on StatusContext { context state }
-                }
-              }
-              commit { oid }
-            }""";
+    private static final String BRANCH_SELECTION =
+            "target { oid } branchProtectionRule { id } rules(first: 100) { nodes { type } }";
 
     private static final String PULL_REQUEST_SELECTION = """
             number url title state isDraft isCrossRepository headRefName headRefOid baseRefName reviewDecision
-            baseRef { target { oid } branchProtectionRule { id } rules(first: 100) { nodes { type } } }
+            baseRef { %s }
             labels(first: 100) { nodes { name } }
-            timelineItems(last: 100, itemTypes: [LABELED_EVENT]) {
-              nodes { ... on LabeledEvent { id label { name } actor { login } } }
-            }
-            latestOpinionatedReviews(first: 100, writersOnly: true) { nodes { state author { login } commit { oid } } }
-            """ + CHECKS_SELECTION.formatted("first: 100");
+            latestOpinionatedReviews(first: 100, writersOnly: true) { nodes { state submittedAt author { login } commit { oid } } }
+            """.formatted(BRANCH_SELECTION) + GitHubTimeline.SELECTION;
+
+    private static final String THREADS_SELECTION =
+            "reviewThreads(%s) { pageInfo { hasNextPage endCursor } nodes { isResolved } }";
 
     private final GitHubApi api;
     private final String label;
     private final Supplier<GitHubRules> rules;
-    private final Cache<String, Boolean> writePermissions =
-            CacheBuilder.newBuilder().expireAfterWrite(SETTINGS_MAX_AGE).build();
+    private final String messageSelection;
+    private final GitHubActors actors;
+    private final GitHubChecks checks;
     private final Cache<String, Long> checkRunIdsByCommit =
             CacheBuilder.newBuilder().maximumSize(MAX_CHECK_RUN_ID_COUNT).build();
 
-    GitHubReader(GitHubApi api, String label) {
+    GitHubReader(GitHubApi api, String label, LandingConfig landing) {
         this.api = api;
         this.label = label;
-        this.rules = Suppliers.memoizeWithExpiration(() -> GitHubRules.readRules(api), SETTINGS_MAX_AGE);
+        this.rules = Suppliers.memoizeWithExpiration(() -> GitHubRules.readRules(api, landing), SETTINGS_MAX_AGE);
+        String mergeType = "(mergeType: " + landing.mergeMethod().name() + ") ";
+        this.messageSelection = "viewerMergeHeadlineText" + mergeType + "viewerMergeBodyText" + mergeType;
+        this.actors = new GitHubActors(api, SETTINGS_MAX_AGE);
+        this.checks = new GitHubChecks(api, actors);
+    }
+
+    GitHubRules getRules() {
+        return rules.get();
     }
 
     String getDefaultBranch() {
@@ -90,152 +87,163 @@ final class GitHubReader {
 
     /** Reads up to {@link #BATCH_SIZE} pull requests. */
     List<PullRequest> readBatch(List<Long> numbers) {
+        GitHubRules current = rules.get();
+        String fields = PULL_REQUEST_SELECTION
+                + messageSelection
+                + (current.needsResolvedThreads() ? THREADS_SELECTION.formatted("first: 100") : "")
+                + (current.needsCodeOwners() ? " reviewRequests(first: 100) { nodes { asCodeOwner } } " : " ");
         String selection = numbers.stream()
-                .map(number ->
-                        "pull" + number + ": pullRequest(number: " + number + ") { " + PULL_REQUEST_SELECTION + " }")
+                .map(number -> "pull" + number + ": pullRequest(number: " + number + ") { " + fields
+                        + GitHubChecks.formatSelection(number) + " }")
                 .collect(Collectors.joining("\n"));
         List<JsonNode> pulls = Json.streamElements(api.queryRepository(selection, Map.of()))
                 .filter(JsonNode::isObject)
                 .toList();
-        Map<String, Boolean> permissions = readWritePermissions(pulls.stream()
+        Set<String> writers = actors.collectWriters(pulls.stream()
                 .flatMap(pull -> findLabelEvent(pull).stream())
-                .map(GitHubReader::getActor)
-                .collect(Collectors.toSet()));
-        return pulls.stream().map(pull -> parsePullRequest(pull, permissions)).toList();
+                .map(event -> event.path("actor"))
+                .toList());
+        return pulls.stream()
+                .map(pull -> parsePullRequest(pull, writers, current))
+                .toList();
     }
 
     private Optional<JsonNode> findLabelEvent(JsonNode pull) {
-        if (!isOpen(pull) || !Json.containsName(pull.at("/labels/nodes"), label)) {
-            return Optional.empty();
-        }
-        return Streams.findLast(Json.streamElements(pull.at("/timelineItems/nodes"))
-                .filter(event -> event.at("/label/name").asText().equals(label)));
+        return isOpen(pull) && Json.containsName(pull.at("/labels/nodes"), label)
+                ? new GitHubTimeline(pull).findLabelEvent(label)
+                : Optional.empty();
     }
 
-    /** The role "triage" can add labels without write permission. */
-    private Map<String, Boolean> readWritePermissions(Set<String> users) {
-        Map<String, Boolean> permissions = new HashMap<>(writePermissions.getAllPresent(users));
-        Map<String, String> usersByAlias = new HashMap<>();
-        Sets.difference(users, permissions.keySet())
-                .forEach(user -> usersByAlias.put("user" + usersByAlias.size(), user));
-        if (!usersByAlias.isEmpty()) {
-            String selection = usersByAlias.keySet().stream()
-                    .map(alias -> alias + ": collaborators(login: $" + alias + ", first: 1) { edges { permission } }")
-                    .collect(Collectors.joining("\n"));
-            JsonNode repository = api.queryRepository(selection, usersByAlias);
-            usersByAlias.forEach((alias, user) -> {
-                boolean canWrite = WRITE_PERMISSIONS.contains(
-                        repository.path(alias).at("/edges/0/permission").asText());
-                permissions.put(user, canWrite);
-                writePermissions.put(user, canWrite);
-            });
-        }
-        return permissions;
-    }
-
-    private PullRequest parsePullRequest(JsonNode pull, Map<String, Boolean> permissions) {
+    private PullRequest parsePullRequest(JsonNode pull, Set<String> writers, GitHubRules current) {
         String headCommit = pull.path("headRefOid").asText();
-        List<JsonNode> checks = readChecks(pull.path("statusCheckRollup"), headCommit);
-        Optional<JsonNode> ownCheck = checks.stream()
-                .filter(this::isOwnCheck)
+        List<JsonNode> checkNodes = checks.listLatestChecks(pull);
+        Optional<JsonNode> ownCheck = checkNodes.stream()
+                .filter(checks::isOwnCheck)
                 .max(Comparator.comparingLong(check -> check.path("databaseId").asLong()));
+        Optional<JsonNode> labelEvent = findLabelEvent(pull);
+        PullRequest.HeadHistory history = new GitHubTimeline(pull).computeHistory();
+        String message = pull.path("viewerMergeHeadlineText").asText() + "\n\n"
+                + pull.path("viewerMergeBodyText").asText().replace("\r\n", "\n");
         ownCheck.ifPresent(check ->
                 checkRunIdsByCommit.put(headCommit, check.path("databaseId").asLong()));
-        JsonNode base = pull.path("baseRef");
-        boolean baseProtected = base.path("branchProtectionRule").isObject()
-                || base.at("/rules/nodes").findValuesAsText("type").contains("PULL_REQUEST");
+
         return new PullRequest(
                 pull.path("number").asLong(),
                 pull.path("url").asText(),
                 pull.path("title").asText(),
                 isOpen(pull),
                 pull.path("isDraft").asBoolean(),
-                new PullRequest.BaseBranch(
-                        pull.path("baseRefName").asText(),
-                        base.at("/target/oid").asText(),
-                        baseProtected),
+                parseBranch(pull.path("baseRefName").asText(), pull.path("baseRef")),
                 pull.path("isCrossRepository").asBoolean()
                         ? null
                         : pull.path("headRefName").asText(),
                 headCommit,
-                findLabelEvent(pull)
-                        .map(event -> new PullRequest.LabelEvent(
-                                event.path("id").asText(),
-                                getActor(event),
-                                permissions.getOrDefault(getActor(event), false)))
+                labelEvent
+                        .map(event -> {
+                            String login = GitHubActors.formatLogin(event.path("actor"));
+                            return new PullRequest.LabelEvent(
+                                    event.path("id").asText(), login, writers.contains(login));
+                        })
                         .orElse(null),
-                findUnmetRequirement(pull, checks),
+                labelEvent.isEmpty() ? PullRequest.Requirements.NOT_READ : readRequirements(pull, checkNodes, current),
+                () -> history,
+                () -> message,
                 ownCheck.map(check -> new CommitStatus(
-                                parseState(check),
+                                GitHubChecks.parseState(check),
                                 check.path("title").asText(),
                                 check.path("detailsUrl").asText()))
                         .orElse(null));
     }
 
-    private List<JsonNode> readChecks(JsonNode rollup, String headCommit) {
-        if (!rollup.at("/commit/oid").asText().equals(headCommit)) {
-            return List.of();
-        }
-        if (!rollup.at("/contexts/pageInfo/hasNextPage").asBoolean()) {
-            return Json.streamElements(rollup.at("/contexts/nodes")).toList();
-        }
-        return api.queryNodes(
-                "object(expression: $commit) { ... on Commit { " + CHECKS_SELECTION + " } }",
-                Map.of("commit", headCommit),
-                "/object/statusCheckRollup/contexts");
-    }
-
-    private @Nullable String findUnmetRequirement(JsonNode pull, List<JsonNode> checkNodes) {
+    private PullRequest.Requirements readRequirements(JsonNode pull, List<JsonNode> checkNodes, GitHubRules current) {
         List<BranchRules.Review> reviews = Json.streamElements(pull.at("/latestOpinionatedReviews/nodes"))
                 .filter(review -> Set.of("APPROVED", "CHANGES_REQUESTED")
                         .contains(review.path("state").asText()))
-                .map(review -> new BranchRules.Review(
-                        review.at("/author/login").asText(),
-                        review.path("state").asText().equals("APPROVED"),
-                        review.at("/commit/oid").asText()))
+                .map(review -> {
+                    long time = GitHubTimeline.parseTime(review.path("submittedAt"));
+                    return new BranchRules.Review(
+                            review.at("/author/login").asText(),
+                            review.path("state").asText().equals("APPROVED"),
+                            review.at("/commit/oid").asText(),
+                            new GitHubTimeline(pull).findBaseBranch(time),
+                            time);
+                })
                 .toList();
-        List<BranchRules.Check> checks = checkNodes.stream()
-                .filter(check -> !isOwnCheck(check))
-                .map(check -> new BranchRules.Check(
-                        check.path("name").asText(check.path("context").asText()), getAppId(check), parseState(check)))
+        List<BranchRules.Check> results = checkNodes.stream()
+                .filter(check -> !checks.isOwnCheck(check))
+                .map(checks::parseCheck)
                 .toList();
-        String unmet = rules.get()
-                .rules()
-                .findUnmetRequirement(
-                        pull.path("headRefOid").asText(),
-                        pull.path("isCrossRepository").asBoolean(),
-                        reviews,
-                        checks);
-        // The decision is null if the base branch requires no review.
-        return unmet == null && !pull.path("reviewDecision").asText("APPROVED").equals("APPROVED")
-                ? "GitHub requires a further review, such as that of a code owner"
-                : unmet;
+        String headCommit = pull.path("headRefOid").asText();
+        boolean fromFork = pull.path("isCrossRepository").asBoolean();
+        Optional<String> obstacle = findReviewObstacle(pull, current);
+        return new PullRequest.Requirements(
+                reviews,
+                counted -> Optional.ofNullable(
+                                current.rules().findUnmetRequirement(headCommit, fromFork, counted, results))
+                        .or(() -> obstacle));
     }
 
-    private boolean isOwnCheck(JsonNode check) {
-        return check.path("name").asText().equals(CodeHost.STATUS_NAME) && getAppId(check) == api.app.getAppId();
+    /** {@code reviewDecision} is null for a base that requires no review, and can be null although a ruleset requires one. */
+    private Optional<String> findReviewObstacle(JsonNode pull, GitHubRules current) {
+        if (current.needsResolvedThreads() && hasUnresolvedThread(pull)) {
+            return Optional.of("a review thread is unresolved");
+        }
+        if (pull.path("reviewRequests").findValuesAsText("asCodeOwner").contains("true")
+                && !pull.path("reviewDecision").isTextual()) {
+            return Optional.of("the review of a code owner is missing");
+        }
+        boolean needsDecision = current.needsReviewDecision()
+                && pull.path("baseRefName").asText().equals(current.defaultBranch());
+        return pull.path("reviewDecision")
+                        .asText(needsDecision ? "" : "APPROVED")
+                        .equals("APPROVED")
+                ? Optional.empty()
+                : Optional.of("GitHub requires a further review, such as that of a code owner or of the last push");
     }
 
-    private static long getAppId(JsonNode check) {
-        return check.at("/checkSuite/app/databaseId").asLong();
+    private boolean hasUnresolvedThread(JsonNode pull) {
+        List<JsonNode> threads = pull.at("/reviewThreads/pageInfo/hasNextPage").asBoolean()
+                ? api.queryNodes(
+                        "pullRequest(number: " + pull.path("number").asLong() + ") { " + THREADS_SELECTION + " }",
+                        Map.of(),
+                        "/pullRequest/reviewThreads")
+                : Json.streamElements(pull.at("/reviewThreads/nodes")).toList();
+        return threads.stream().anyMatch(thread -> !thread.path("isResolved").asBoolean());
     }
 
-    /** GitHub shows a deleted account as "ghost". */
-    private static String getActor(JsonNode event) {
-        return event.at("/actor/login").asText("ghost");
+    CodeHost.BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
+        JsonNode repository = api.queryRepository(
+                """
+        deleteBranchOnMerge
+        ref(qualifiedName: $ref) { %s associatedPullRequests(first: 2, states: [OPEN]) { nodes { number } } }
+        pullRequests(first: 100, states: [OPEN], baseRefName: $branch) { pageInfo { hasNextPage } nodes { number } }""".formatted(BRANCH_SELECTION), Map.of("ref", "refs/heads/" + branch, "branch", branch));
+        PullRequest.BaseBranch head = parseBranch(branch, repository.path("ref"));
+        if (head.isProtected() || !head.commit().equals(pullRequest.headCommit())) {
+            return CodeHost.BranchUsage.NONE;
+        }
+        return new CodeHost.BranchUsage(
+                listNumbers(repository.path("pullRequests")),
+                repository.path("deleteBranchOnMerge").asBoolean()
+                        && !repository.at("/pullRequests/pageInfo/hasNextPage").asBoolean()
+                        && listNumbers(repository.at("/ref/associatedPullRequests")).stream()
+                                .allMatch(number -> number == pullRequest.number()));
+    }
+
+    private static List<Long> listNumbers(JsonNode connection) {
+        return Json.streamElements(connection.path("nodes"))
+                .map(node -> node.path("number").asLong())
+                .toList();
+    }
+
+    private static PullRequest.BaseBranch parseBranch(String name, JsonNode ref) {
+        return new PullRequest.BaseBranch(
+                name,
+                ref.at("/target/oid").asText(),
+                ref.path("branchProtectionRule").isObject()
+                        || ref.at("/rules/nodes").findValuesAsText("type").contains("PULL_REQUEST"));
     }
 
     private static boolean isOpen(JsonNode pull) {
         return pull.path("state").asText().equals("OPEN");
-    }
-
-    /** Parses the state of a commit status, or the conclusion of a check run, which is null until it completes. */
-    private static CommitStatus.State parseState(JsonNode check) {
-        return switch (check.path("state").asText(check.path("conclusion").asText("PENDING"))) {
-            case "PENDING", "EXPECTED" -> CommitStatus.State.PENDING;
-            case "SUCCESS", "NEUTRAL", "SKIPPED" -> CommitStatus.State.SUCCESS;
-            case "CANCELLED" -> CommitStatus.State.CANCELLED;
-            default -> CommitStatus.State.FAILURE;
-        };
     }
 }

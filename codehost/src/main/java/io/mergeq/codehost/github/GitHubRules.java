@@ -3,47 +3,166 @@ package io.mergeq.codehost.github;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.Json;
+import io.mergeq.config.LandingConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
-/** What the rulesets and the classic branch protection of a GitHub repository's default branch require together. */
-record GitHubRules(String defaultBranch, BranchRules rules) {
+/**
+ * What the rulesets and the classic branch protection of a GitHub repository's default branch require together.
+ *
+ * @param needsCodeOwners whether code owners must approve
+ * @param needsReviewDecision whether a rule applies that only GitHub's {@code reviewDecision} reflects
+ * @param needsResolvedThreads whether every review thread must be resolved
+ */
+record GitHubRules(
+        String defaultBranch,
+        BranchRules rules,
+        boolean needsCodeOwners,
+        boolean needsReviewDecision,
+        boolean needsResolvedThreads,
+        List<String> unsupportedRules) {
     private static final String SELECTION = """
+            mergeCommitAllowed squashMergeAllowed
             defaultBranchRef {
               name
               branchProtectionRule {
-                requiresApprovingReviews requiredApprovingReviewCount
-                requiresStatusChecks requiredStatusChecks { context app { databaseId } }
+                requiresApprovingReviews requiredApprovingReviewCount requiresCodeOwnerReviews requireLastPushApproval
+                requiresConversationResolution requiresStatusChecks requiredStatusCheckContexts
+                requiresDeployments requiresLinearHistory requiresCommitSignatures lockBranch restrictsPushes
+                bypassPullRequestAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
+                pushAllowances(first: 100) { nodes { actor { ... on App { databaseId } } } }
               }
             }""";
 
-    static GitHubRules readRules(GitHubApi api) {
-        JsonNode branch = Json.requireValue(api.queryRepository(SELECTION, Map.of()), "/defaultBranchRef");
-        String name = branch.path("name").asText();
-        JsonNode protection = branch.path("branchProtectionRule");
-        int approvalCount = protection.path("requiresApprovingReviews").asBoolean()
-                ? protection.path("requiredApprovingReviewCount").asInt()
+    /** A landing cannot violate these rules. The App's bypass of {@code update} is what permits its pushes. */
+    private static final Set<String> SATISFIED_TYPES = Set.of(
+            "creation",
+            "update",
+            "deletion",
+            "non_fast_forward",
+            "branch_name_pattern",
+            "tag_name_pattern",
+            "copilot_code_review");
+
+    /** {@code strict_required_status_checks_policy} is met because every build includes the latest mainline. */
+    private static final Pattern KNOWN_PARAMETER = Pattern.compile(
+            "allowed_merge_methods|dismiss_stale_reviews_on_push|dismissal_restriction|require_code_owner_review|require_last_push_approval"
+                    + "|required_(approving_review_count|review_thread_resolution|reviewers|status_checks)|automatic_copilot_code_review_enabled"
+                    + "|do_not_enforce_on_create|strict_required_status_checks_policy");
+
+    static GitHubRules readRules(GitHubApi api, LandingConfig landing) {
+        JsonNode repository = api.queryRepository(SELECTION, Map.of());
+        String name = Json.requireValue(repository, "/defaultBranchRef/name").asText();
+        JsonNode classic = repository.at("/defaultBranchRef/branchProtectionRule");
+        List<JsonNode> rules = api.listBranchRules(name);
+        int approvalCount = classic.path("requiresApprovingReviews").asBoolean()
+                ? classic.path("requiredApprovingReviewCount").asInt()
                 : 0;
         List<BranchRules.RequiredCheck> checks = new ArrayList<>();
-        if (protection.path("requiresStatusChecks").asBoolean()) {
-            protection.path("requiredStatusChecks").forEach(check -> checks.add(parseCheck(check, "/app/databaseId")));
+        List<String> unsupported = new ArrayList<>(listUnsupportedClassicRules(classic, api.app.getAppId(), landing));
+        if (!repository
+                .path(
+                        landing.mergeMethod() == LandingConfig.MergeMethod.MERGE
+                                ? "mergeCommitAllowed"
+                                : "squashMergeAllowed")
+                .asBoolean()) {
+            unsupported.add("the repository's ban of the merge method " + landing.mergeMethod());
         }
-        for (JsonNode rule : api.listBranchRules(name)) {
+        for (JsonNode rule : rules) {
             approvalCount = Math.max(
                     approvalCount,
                     rule.at("/parameters/required_approving_review_count").asInt());
-            rule.at("/parameters/required_status_checks")
-                    .forEach(check -> checks.add(parseCheck(check, "/integration_id")));
+            rule.at("/parameters/required_status_checks").forEach(check -> checks.add(parseCheck(check)));
+            listUnsupportedParts(rule, landing)
+                    .forEach(part -> unsupported.add(
+                            part + " of ruleset " + rule.path("ruleset_id").asLong()));
         }
-        return new GitHubRules(name, new BranchRules(approvalCount, checks));
+        BiPredicate<String, String> isEnabled =
+                (classicField, parameter) -> classic.path(classicField).asBoolean()
+                        || rules.stream()
+                                .anyMatch(rule ->
+                                        rule.path("parameters").path(parameter).asBoolean());
+        return new GitHubRules(
+                name,
+                new BranchRules(approvalCount, checks),
+                isEnabled.test("requiresCodeOwnerReviews", "require_code_owner_review"),
+                isEnabled.test("requireLastPushApproval", "require_last_push_approval"),
+                isEnabled.test("requiresConversationResolution", "required_review_thread_resolution"),
+                unsupported);
     }
 
-    private static BranchRules.RequiredCheck parseCheck(JsonNode required, String appIdPointer) {
+    /** The App bypasses every ruleset, so a rule that is not listed here would otherwise be ignored. */
+    private static List<String> listUnsupportedParts(JsonNode rule, LandingConfig landing) {
+        String type = rule.path("type").asText();
+        if (!type.equals("pull_request") && !type.equals("required_status_checks")) {
+            return isSatisfied(type, landing) ? List.of() : List.of("the rule " + type);
+        }
+        JsonNode parameters = rule.path("parameters");
+        List<String> names = new ArrayList<>(Json.listUnknownSettings(parameters, KNOWN_PARAMETER));
+        if (Json.streamElements(parameters.path("required_reviewers"))
+                .anyMatch(team -> team.path("minimum_approvals").asInt() > 0)) {
+            names.add("required_reviewers");
+        }
+        JsonNode methods = parameters.path("allowed_merge_methods");
+        if (methods.isArray()
+                && !Json.listTexts(methods).contains(landing.mergeMethod().toString())) {
+            names.add("allowed_merge_methods");
+        }
+        return names.stream().map(name -> "the setting " + name).toList();
+    }
+
+    /** A merge commit would bring the commits of the branch, whose signatures mergeq does not verify. */
+    private static boolean isSatisfied(String type, LandingConfig landing) {
+        boolean squashes = landing.mergeMethod() == LandingConfig.MergeMethod.SQUASH;
+        return switch (type) {
+            case "required_linear_history" -> squashes;
+            case "required_signatures" -> squashes && landing.signingKey().isPresent();
+            default -> SATISFIED_TYPES.contains(type);
+        };
+    }
+
+    /** GitHub applies classic protection to the App's pushes, and would refuse each of them. */
+    private static List<String> listUnsupportedClassicRules(JsonNode classic, int appId, LandingConfig landing) {
+        Predicate<String> isEnabled = field -> classic.path(field).asBoolean();
+        Predicate<String> omitsApp =
+                field -> !classic.path(field).findValuesAsText("databaseId").contains(Integer.toString(appId));
+        return Map.of(
+                        "required status checks; move them to a ruleset",
+                                isEnabled.test("requiresStatusChecks")
+                                        && !classic.path("requiredStatusCheckContexts")
+                                                .isEmpty(),
+                        "required pull requests; let the App bypass them",
+                                isEnabled.test("requiresApprovingReviews")
+                                        && omitsApp.test("bypassPullRequestAllowances"),
+                        "push restriction; add the App to it",
+                                isEnabled.test("restrictsPushes") && omitsApp.test("pushAllowances"),
+                        "required deployments", isEnabled.test("requiresDeployments"),
+                        "lock", isEnabled.test("lockBranch"),
+                        "required linear history",
+                                isEnabled.test("requiresLinearHistory")
+                                        && !isSatisfied("required_linear_history", landing),
+                        "required signatures",
+                                isEnabled.test("requiresCommitSignatures")
+                                        && !isSatisfied("required_signatures", landing))
+                .entrySet()
+                .stream()
+                .filter(Map.Entry::getValue)
+                .map(entry -> "the classic branch protection's " + entry.getKey())
+                .sorted()
+                .toList();
+    }
+
+    private static BranchRules.RequiredCheck parseCheck(JsonNode required) {
         String name = required.path("context").asText();
-        long appId = required.at(appIdPointer).asLong();
-        // The API does not say which App set a commit status, so a check that is bound to an App needs a check run.
+        long appId = required.path("integration_id").asLong();
         return new BranchRules.RequiredCheck(
-                name, check -> check.name().equals(name) && (appId <= 0 || check.appId() == appId));
+                name,
+                check -> check.name().equals(name)
+                        && (appId <= 0 || check.appId() == appId || check.appId() == BranchRules.Check.HIDDEN_APP_ID));
     }
 }

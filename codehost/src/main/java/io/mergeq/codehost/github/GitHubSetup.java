@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param administrator the repository's API with the permission to create rulesets
  */
-record GitHubSetup(CodeHostConfig config, GitHubApi api, JsonClient administrator) {
+record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, JsonClient administrator) {
     private static final List<String> WRITE_PERMISSIONS = List.of("contents", "pull_requests", "checks", "workflows");
     private static final List<String> READ_PERMISSIONS = List.of("statuses", "administration");
     private static final List<String> EVENTS = List.of("pull_request", "pull_request_review", "check_run", "status");
@@ -50,6 +50,8 @@ record GitHubSetup(CodeHostConfig config, GitHubApi api, JsonClient administrato
                     () -> canBypassRulesets(branch),
                     null));
         }
+        SetupRequirement.requireRemoval(GitHubRules.readRules(api, landing).unsupportedRules())
+                .forEach(requirements::add);
         webhookUrls.stream().findFirst().map(this::requireWebhook).ifPresent(requirements::add);
         return requirements;
     }

@@ -1,16 +1,23 @@
 package io.mergeq.codehost.reconciler;
 
+import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.PullRequestOrigin;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a pull request may be in the queue. The reconciler and the check before landing share these rules. */
 record AdmissionRules(CodeHost host, PullRequestQueue queue) {
-    /** Describes why {@code pullRequest} cannot be in the queue, whatever branch it targets. */
-    static Optional<String> findUnmetCondition(PullRequest pullRequest) {
+    /**
+     * Describes why {@code pullRequest} cannot be in the queue, whatever branch it targets.
+     *
+     * @param stackedApprovers the users whose approvals count although they saw a diff against another branch
+     */
+    Optional<String> findUnmetCondition(PullRequest pullRequest, List<String> stackedApprovers) {
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         if (!pullRequest.open()) {
             return Optional.of("the pull request was closed");
@@ -21,9 +28,37 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (!labelEvent.userCanWrite()) {
             return Optional.of(labelEvent.user() + " added the label, but has no write permission");
         }
-        return pullRequest.draft()
-                ? Optional.of("the pull request is a draft")
-                : Optional.ofNullable(pullRequest.unmetRequirement());
+        if (pullRequest.draft()) {
+            return Optional.of("the pull request is a draft");
+        }
+        PullRequest.Requirements requirements = pullRequest.requirements();
+        List<BranchRules.Review> unverified = listStackedApprovals(pullRequest).stream()
+                .filter(review -> !stackedApprovers.contains(review.user()))
+                .toList();
+        return requirements
+                .evaluator()
+                .apply(requirements.reviews())
+                .or(() -> requirements
+                        .evaluator()
+                        .apply(requirements.reviews().stream()
+                                .filter(review -> !unverified.contains(review))
+                                .toList())
+                        .map(reason -> reason + "; " + unverified.get(0).user()
+                                + " approved a diff that may have omitted commits"));
+    }
+
+    /** Returns the approvals of the head commit whose diff was not against the default branch. */
+    List<BranchRules.Review> listStackedApprovals(PullRequest pullRequest) {
+        return pullRequest.requirements().reviews().stream()
+                .filter(review -> review.approvesCommit(pullRequest.headCommit())
+                        && !review.baseBranch().equals(host.getDefaultBranch()))
+                .toList();
+    }
+
+    /** Describes the rules that stop all landing. */
+    Optional<String> describeUnsupportedRules() {
+        List<String> names = host.listUnsupportedRules();
+        return names.isEmpty() ? Optional.empty() : Optional.of("mergeq cannot apply " + String.join("; ", names));
     }
 
     /** Describes why the pending {@code entry} must be cancelled. {@code pullRequest} is null if it was deleted. */
@@ -37,10 +72,25 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (pullRequest.labelEvent() != null && !isRequestedBy(entry, pullRequest)) {
             return Optional.of("the label was removed and added again");
         }
-        if (!targetsDefaultBranch(pullRequest) && !targetsBaseChange(entry, pullRequest)) {
+        PullRequestOrigin origin = entry.origin();
+        // The approvals of its children were verified with this history.
+        if (pullRequest.labelEvent() != null
+                && origin.headHistoryStart() > 0
+                && pullRequest.history().get().rewriteTime() > origin.headHistoryStart()) {
+            return Optional.of("the pull request was force-pushed, reopened or retargeted");
+        }
+        // If the base change ended before entry was accepted, entry holds commits that its review did not show.
+        Optional<QueueEntry> base = Optional.ofNullable(origin.baseChangeId())
+                .flatMap(id -> queue.findEntry(new ChangeId(id)))
+                .filter(QueueEntry::isPendingOrLanded);
+        if (!targetsDefaultBranch(pullRequest)
+                && base.filter(parent -> isBranchOf(parent, pullRequest.base())).isEmpty()) {
             return Optional.of(describeWrongBase(pullRequest));
         }
-        return findUnmetCondition(pullRequest);
+        if (origin.baseChangeId() != null && base.isEmpty()) {
+            return Optional.of("its parent " + origin.baseChangeId() + " did not land");
+        }
+        return findUnmetCondition(pullRequest, origin.stackedApprovers());
     }
 
     /** Returns whether the label that {@code pullRequest} has now is the one that created {@code entry}. */
@@ -71,12 +121,21 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
                 + " nor the unprotected branch of a queued pull request";
     }
 
-    /** If the base change ended before {@code entry} was accepted, the entry holds commits that its review did not show. */
-    private boolean targetsBaseChange(QueueEntry entry, PullRequest pullRequest) {
-        return Optional.ofNullable(entry.origin().baseChangeId())
-                .flatMap(id -> queue.findEntry(new ChangeId(id)))
-                .filter(base -> base.isPending() || base.isLanded())
-                .filter(base -> pullRequest.base().name().equals(base.origin().headBranch()))
-                .isPresent();
+    /** Returns whether {@code branch} is the head branch of {@code entry}, which may have been renamed. */
+    boolean isBranchOf(QueueEntry entry, PullRequest.BaseBranch branch) {
+        return branch.name().equals(entry.origin().headBranch())
+                || (branch.commit().equals(entry.commit())
+                        && readPullRequest(entry.origin().number())
+                                .filter(current -> branch.name().equals(current.headBranch()))
+                                .isPresent());
+    }
+
+    Optional<PullRequest> readPullRequest(long number) {
+        return Optional.ofNullable(host.readPullRequests(List.of(number)).get(number));
+    }
+
+    /** Cancels the change {@code id} so that its pull request may enter again, and returns false if it is too late. */
+    boolean withdrawChange(ChangeId id, String reason) {
+        return queue.cancelChange(id, QueueEntry.WITHDRAWAL_ACTOR_PREFIX + reason);
     }
 }

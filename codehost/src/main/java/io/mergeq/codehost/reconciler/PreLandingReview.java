@@ -38,12 +38,16 @@ public final class PreLandingReview {
      * Returns those of {@code changes} that must be left out of the next push, and cancels the ones that no longer qualify.
      * A change whose pull request cannot be read or retargeted stays pending.
      *
-     * @throws CodeHostException if the host is unavailable; nothing may land then
+     * @throws CodeHostException if the host is unavailable or has a rule that mergeq cannot apply; nothing may land then
      */
     public Set<ChangeId> findBlockedChanges(List<ChangeId> changes) {
+        rules.describeUnsupportedRules().ifPresent(description -> {
+            throw new CodeHostException(description);
+        });
         List<QueueEntry> entries = new ArrayList<>();
         for (ChangeId id : changes) {
-            queue.findEntry(id).ifPresentOrElse(entries::add, () -> withdrawChange(id, "only pull requests can land"));
+            queue.findEntry(id)
+                    .ifPresentOrElse(entries::add, () -> rules.withdrawChange(id, "only pull requests can land"));
         }
         PullRequestReader.Result result = reader.readSkippingUnreadable(
                 Lists.transform(entries, entry -> entry.origin().number()));
@@ -80,7 +84,7 @@ public final class PreLandingReview {
             retargetFailures.put(number, e);
             return false;
         }
-        refusal.ifPresent(reason -> withdrawChange(entry.id(), reason));
+        refusal.ifPresent(reason -> rules.withdrawChange(entry.id(), reason));
         return refusal.isEmpty() && confirmEntry(entry, reader.readSkippingUnreadable(List.of(number)));
     }
 
@@ -91,11 +95,7 @@ public final class PreLandingReview {
         }
         Optional<String> reason =
                 rules.findWithdrawalReason(entry, result.pullRequests().get(number));
-        reason.ifPresent(text -> withdrawChange(entry.id(), text));
+        reason.ifPresent(text -> rules.withdrawChange(entry.id(), text));
         return reason.isEmpty();
-    }
-
-    private void withdrawChange(ChangeId id, String reason) {
-        queue.cancelChange(id, QueueEntry.WITHDRAWAL_ACTOR_PREFIX + reason);
     }
 }

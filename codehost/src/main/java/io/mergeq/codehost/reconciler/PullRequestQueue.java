@@ -29,7 +29,8 @@ public interface PullRequestQueue {
     Progress readProgress(ChangeId id);
 
     /** Submits exactly {@code commit}, and returns the reason if the queue refuses it. */
-    Optional<String> submitEntry(ChangeId id, String commit, PullRequestOrigin origin, String submitter);
+    Optional<String> submitEntry(
+            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message);
 
     /** Cancels the change {@code id}, and returns false if it is landing, has landed or has failed. */
     boolean cancelChange(ChangeId id, String actor);

@@ -1,19 +1,24 @@
 package io.mergeq.codehost.reconciler;
 
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The change that one attempt to land a pull request created.
  *
  * @param commit the head commit that was submitted
+ * @param ownCommits its commits that were neither on the mainline nor in an earlier change
  * @param verdict null while the change is pending
  */
 public record QueueEntry(
         ChangeId id,
         String commit,
+        List<String> ownCommits,
         PullRequestOrigin origin,
         @Nullable Verdict verdict) {
     /** Starts the actor of a cancellation that the state of the pull request caused. No user name has a space. */
@@ -24,16 +29,31 @@ public record QueueEntry(
         return new ChangeId("pr-" + number + "-" + attempt);
     }
 
+    /** Returns {@code text} as an id, if it names an attempt of a pull request other than {@code number}. */
+    static Optional<ChangeId> parseIdOfOtherPullRequest(String text, long number) {
+        return Optional.of(text)
+                .filter(id -> id.matches("pr-(?!" + number + "-)\\d{1,19}-\\d{1,10}"))
+                .map(ChangeId::new);
+    }
+
     boolean isPending() {
         return verdict == null;
+    }
+
+    boolean isPendingOrLanded() {
+        return isPending() || isLanded();
     }
 
     boolean isLanded() {
         return verdict instanceof Verdict.Landed;
     }
 
-    /** Returns whether it was cancelled because the pull request no longer qualified. It may then enter again. */
+    /** Returns whether it ended without a verdict on its own content or a user's cancellation. It may then enter again. */
     boolean isWithdrawn() {
+        if (verdict instanceof Verdict.Failed failed) {
+            // It only shared commits with the change that did not land, and its own approved diff includes them.
+            return failed.reason() == FailureReason.PARENT_NOT_LANDED && origin.baseChangeId() == null;
+        }
         return verdict instanceof Verdict.Cancelled cancelled
                 && (cancelled.actor().startsWith(WITHDRAWAL_ACTOR_PREFIX) || cancelled.supersededBy() != null);
     }

@@ -1,7 +1,5 @@
 package io.mergeq.codehost.reconciler;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe for distinct pull requests.
  */
 final class Reconciler {
-    private static final int MAX_LANDED_BRANCH_COUNT = 50_000;
 
     /** What the pull request needs next. */
     enum Outcome {
@@ -39,14 +36,16 @@ final class Reconciler {
     private final AdmissionRules rules;
     private final StatusReporter reporter;
     private final RateLimiter submissionLimiter;
-    private final Cache<String, String> landedCommitsByBranch =
-            CacheBuilder.newBuilder().maximumSize(MAX_LANDED_BRANCH_COUNT).build();
+    private final StackResolver stacks;
+    private final MergeCompleter completer;
 
     Reconciler(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
         this.host = host;
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
         this.reporter = new StatusReporter(host, queue, config);
+        this.stacks = new StackResolver(queue, rules);
+        this.completer = new MergeCompleter(host, queue, rules, stacks, reporter);
         this.submissionLimiter = RateLimiter.create(host.getReadLimits().submissionsPerSecond());
     }
 
@@ -63,11 +62,12 @@ final class Reconciler {
                 reporter.reportProgress(Objects.requireNonNull(pullRequest), latest.id());
                 return Outcome.QUEUED;
             }
-            if (!queue.cancelChange(latest.id(), QueueEntry.WITHDRAWAL_ACTOR_PREFIX + reason.get())) {
+            if (!rules.withdrawChange(latest.id(), reason.get())) {
                 return Outcome.INCOMPLETE;
             }
         } else if (latest != null && pullRequest != null && !latest.isWithdrawn()) {
             recordFinalEntry(latest);
+            stacks.recordFinalEntry(latest, pullRequest.headBranch());
             Optional<Outcome> outcome = publishVerdict(pullRequest, latest);
             if (outcome.isPresent()) {
                 return outcome.get();
@@ -80,24 +80,17 @@ final class Reconciler {
 
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
     void recordFinalEntry(QueueEntry entry) {
-        String branch = entry.origin().headBranch();
-        if (entry.isLanded() && branch != null) {
-            landedCommitsByBranch.put(branch, entry.commit());
-        }
+        stacks.recordFinalEntry(entry, entry.origin().headBranch());
     }
 
     /** Returns empty if the pull request has been labelled again since {@code entry}. */
     private Optional<Outcome> publishVerdict(PullRequest pullRequest, QueueEntry entry) {
         if (entry.verdict() instanceof Verdict.Landed landed
                 && pullRequest.headCommit().equals(entry.commit())) {
-            try {
-                boolean closed =
-                        !pullRequest.open() || host.markMerged(pullRequest, Objects.requireNonNull(landed.commit()));
-                return Optional.of(closed ? Outcome.FINISHED : Outcome.INCOMPLETE);
-            } finally {
-                // The status is written second, so that it does not delay the merge.
-                reporter.reportVerdict(pullRequest, entry);
-            }
+            return Optional.of(
+                    completer.completeMerge(pullRequest, entry, Objects.requireNonNull(landed.commit()))
+                            ? Outcome.FINISHED
+                            : Outcome.INCOMPLETE);
         }
         if (AdmissionRules.isRequestedBy(entry, pullRequest)) {
             // The label is removed last, because it is what makes a later run repeat these steps.
@@ -110,40 +103,48 @@ final class Reconciler {
     }
 
     private Outcome admitPullRequest(PullRequest pullRequest, ChangeId id) {
-        Optional<String> unmetCondition = AdmissionRules.findUnmetCondition(pullRequest);
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         if (labelEvent == null) {
-            reporter.reportRemoval(pullRequest, unmetCondition.orElseThrow());
+            reporter.reportRemoval(
+                    pullRequest,
+                    rules.findUnmetCondition(pullRequest, List.of()).orElseThrow());
             return Outcome.FINISHED;
         }
-        String baseChangeId = null;
-        if (!rules.targetsDefaultBranch(pullRequest)) {
-            PullRequest.BaseBranch base = pullRequest.base();
-            if (!base.isProtected() && base.commit().equals(landedCommitsByBranch.getIfPresent(base.name()))) {
-                rules.tryRetarget(pullRequest).ifPresent(reason -> {
-                    // Without the label, the refused request is not repeated at every poll.
-                    reporter.reportRefusal(pullRequest, reason);
-                    host.removeLabel(pullRequest.number());
-                });
-                return Outcome.INCOMPLETE;
-            }
-            baseChangeId = findPendingChangeId(base);
-            if (baseChangeId == null) {
-                unmetCondition = Optional.of(rules.describeWrongBase(pullRequest));
-            }
+        boolean stacked = !rules.targetsDefaultBranch(pullRequest);
+        QueueEntry parent = stacks.findParent(pullRequest).orElse(null);
+        if (stacked && parent != null && parent.isLanded()) {
+            stacks.tryRetarget(pullRequest).ifPresent(reason -> {
+                // Without the label, the refused request is not repeated at every poll.
+                reporter.reportRefusal(pullRequest, reason);
+                host.removeLabel(pullRequest.number());
+            });
+            return Outcome.INCOMPLETE;
         }
-        PullRequestOrigin origin = new PullRequestOrigin(
-                pullRequest.number(),
-                pullRequest.url(),
-                pullRequest.title(),
-                pullRequest.headBranch(),
-                labelEvent.id(),
-                baseChangeId,
-                0,
-                List.of());
+        List<String> approvers = parent == null ? List.of() : stacks.listVerifiedApprovers(pullRequest, parent);
+        Optional<String> unmetCondition = stacked && parent == null
+                ? Optional.of(rules.describeWrongBase(pullRequest))
+                : rules.describeUnsupportedRules()
+                        .or(() -> rules.findUnmetCondition(pullRequest, approvers))
+                        .or(() -> describeContainingEntry(pullRequest));
         Optional<String> refusal = unmetCondition.or(() -> {
+            PullRequestOrigin origin = new PullRequestOrigin(
+                    pullRequest.number(),
+                    pullRequest.url(),
+                    pullRequest.title(),
+                    pullRequest.headBranch(),
+                    labelEvent.id(),
+                    parent != null && (stacked || !approvers.isEmpty())
+                            ? parent.id().value()
+                            : null,
+                    stacks.computeHistoryStart(pullRequest),
+                    approvers);
             submissionLimiter.acquire();
-            return queue.submitEntry(id, pullRequest.headCommit(), origin, labelEvent.user());
+            return queue.submitEntry(
+                    id,
+                    pullRequest.headCommit(),
+                    origin,
+                    labelEvent.user(),
+                    pullRequest.commitMessage().get());
         });
         if (refusal.isPresent()) {
             reporter.reportWaiting(pullRequest, refusal.get());
@@ -156,15 +157,12 @@ final class Reconciler {
         return Outcome.QUEUED;
     }
 
-    /** A protected branch, such as a release branch, is a destination of its own and never part of a stack. */
-    private @Nullable String findPendingChangeId(PullRequest.BaseBranch base) {
-        return base.isProtected()
-                ? null
-                : queue.listPendingEntries().stream()
-                        .filter(entry -> base.name().equals(entry.origin().headBranch())
-                                && base.commit().equals(entry.commit()))
-                        .map(entry -> entry.id().value())
-                        .findFirst()
-                        .orElse(null);
+    /** A pull request whose head is part of a pending change has nothing to land, unless that change does not land. */
+    private Optional<String> describeContainingEntry(PullRequest pullRequest) {
+        return queue.listPendingEntries().stream()
+                .filter(entry -> entry.ownCommits().contains(pullRequest.headCommit()))
+                .findFirst()
+                .map(entry -> "its commits are queued as part of pull request "
+                        + entry.origin().number());
     }
 }

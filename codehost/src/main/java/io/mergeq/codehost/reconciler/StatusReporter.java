@@ -1,27 +1,57 @@
 package io.mergeq.codehost.reconciler;
 
 import com.google.common.base.Ascii;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Optional;
 
 /** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
-record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
+final class StatusReporter {
 
     private static final int MAX_REASON_LENGTH = 4_000;
     private static final long ESTIMATE_STEP_S = 300;
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
+    private static final String WAITING_PREFIX = "Not queued yet: ";
+    private static final Duration WAITING_REASON_RETENTION = Duration.ofDays(1);
+
+    private final CodeHost host;
+    private final PullRequestQueue queue;
+    private final CodeHostConfig config;
+
+    /** A status belongs to a commit. Without this, two waiting pull requests with one head would overwrite it at every poll. */
+    private final Cache<Long, String> waitingReasonsByNumber = CacheBuilder.newBuilder()
+            .expireAfterAccess(WAITING_REASON_RETENTION)
+            .build();
+
+    StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
+        this.host = host;
+        this.queue = queue;
+        this.config = config;
+    }
+
     void reportWaiting(PullRequest pullRequest, String reason) {
-        writeStatus(pullRequest, CommitStatus.State.PENDING, "Not queued yet: " + reason, config.publicUrl() + "/");
+        CommitStatus shown = pullRequest.status();
+        String key = pullRequest.headCommit() + reason;
+        if (shown == null
+                || !shown.description().startsWith(WAITING_PREFIX)
+                || !key.equals(waitingReasonsByNumber.getIfPresent(pullRequest.number()))) {
+            waitingReasonsByNumber.invalidate(pullRequest.number());
+            writeStatus(pullRequest, CommitStatus.State.PENDING, WAITING_PREFIX + reason, config.publicUrl() + "/");
+            waitingReasonsByNumber.put(pullRequest.number(), key);
+        }
     }
 
     void reportRefusal(PullRequest pullRequest, String reason) {
@@ -91,12 +121,28 @@ record StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig conf
     }
 
     private String formatChangeUrl(ChangeId id) {
-        return config.publicUrl() + "/#/changes/" + id;
+        return getChangeUrlPrefix() + id;
+    }
+
+    private String getChangeUrlPrefix() {
+        return config.publicUrl() + "/#/changes/";
+    }
+
+    /** Returns whether the status is that of another pull request with the same head, which is queued or has landed. */
+    private boolean showsOtherPullRequest(PullRequest pullRequest) {
+        return Optional.ofNullable(pullRequest.status())
+                .map(CommitStatus::url)
+                .filter(url -> url.startsWith(getChangeUrlPrefix()))
+                .flatMap(url -> QueueEntry.parseIdOfOtherPullRequest(
+                        url.substring(getChangeUrlPrefix().length()), pullRequest.number()))
+                .flatMap(queue::findEntry)
+                .filter(QueueEntry::isPendingOrLanded)
+                .isPresent();
     }
 
     private void writeStatus(PullRequest pullRequest, CommitStatus.State state, String description, String url) {
         CommitStatus status = new CommitStatus(state, description, url);
-        if (!status.equals(pullRequest.status())) {
+        if (!status.equals(pullRequest.status()) && !showsOtherPullRequest(pullRequest)) {
             host.setStatus(pullRequest, status);
         }
     }

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
+import io.mergeq.config.LandingConfig;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,5 +29,15 @@ class GiteaRulesTest {
                         .matcher()
                         .test(new BranchRules.Check(name, 0, CommitStatus.State.SUCCESS)))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void enabledSettingOfALaterGiteaIsNamed() throws IOException {
+        assertThat(GiteaRules.listUnsupportedRules(
+                        Json.MAPPER.readTree("{\"allow_squash_merge\": true}"),
+                        Json.MAPPER.readTree(
+                                "{\"block_on_outdated_branch\": true, \"block_on_open_threads\": true, \"require_linear_history\": false}"),
+                        LandingConfig.MergeMethod.SQUASH))
+                .containsExactly("the branch protection's setting block_on_open_threads");
     }
 }

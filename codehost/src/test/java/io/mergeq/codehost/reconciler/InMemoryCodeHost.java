@@ -1,6 +1,8 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
@@ -9,11 +11,13 @@ import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.Token;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -22,7 +26,9 @@ final class InMemoryCodeHost implements CodeHost {
     /** An open, approved and labelled pull request from the branch {@code branch-NUMBER}. */
     static final class State {
         boolean open = true;
-        String headCommit = "first";
+        String headCommit = UUID.randomUUID().toString();
+        List<BranchRules.Review> reviews;
+        PullRequest.HeadHistory history = new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE);
         PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
         PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
         String unmetRequirement;
@@ -34,6 +40,8 @@ final class InMemoryCodeHost implements CodeHost {
 
     final Map<Long, State> statesByNumber = new HashMap<>();
     final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
+    final List<String> unsupportedRules = new ArrayList<>();
+    final List<String> deletedBranches = new ArrayList<>();
     boolean available = true;
     int readCount;
     int writeCount;
@@ -89,8 +97,39 @@ final class InMemoryCodeHost implements CodeHost {
                         "branch-" + number,
                         state.headCommit,
                         state.open ? state.labelEvent : null,
-                        state.unmetRequirement,
+                        createRequirements(state),
+                        Suppliers.ofInstance(state.history),
+                        () -> "message",
                         state.status)));
+    }
+
+    /** If the test has set {@code reviews}, one approval is required. */
+    private static PullRequest.Requirements createRequirements(State state) {
+        return state.reviews == null
+                ? new PullRequest.Requirements(List.of(), reviews -> Optional.ofNullable(state.unmetRequirement))
+                : new PullRequest.Requirements(
+                        state.reviews,
+                        reviews -> Optional.ofNullable(new BranchRules(1, List.of())
+                                .findUnmetRequirement(state.headCommit, false, reviews, List.of())));
+    }
+
+    @Override
+    public List<String> listUnsupportedRules() {
+        return unsupportedRules;
+    }
+
+    @Override
+    public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
+        return new BranchUsage(
+                List.copyOf(Maps.filterValues(
+                                statesByNumber, state -> state.base.name().equals(branch))
+                        .keySet()),
+                true);
+    }
+
+    @Override
+    public void deleteBranch(String branch) {
+        deletedBranches.add(branch);
     }
 
     @Override

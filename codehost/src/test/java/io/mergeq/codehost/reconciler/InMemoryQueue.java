@@ -14,7 +14,8 @@ final class InMemoryQueue implements PullRequestQueue {
     final Map<ChangeId, QueueEntry> entriesById = new LinkedHashMap<>();
 
     void resolveChange(ChangeId id, Verdict verdict) {
-        entriesById.compute(id, (unused, entry) -> new QueueEntry(id, entry.commit(), entry.origin(), verdict));
+        entriesById.compute(
+                id, (unused, entry) -> new QueueEntry(id, entry.commit(), entry.ownCommits(), entry.origin(), verdict));
     }
 
     @Override
@@ -43,8 +44,9 @@ final class InMemoryQueue implements PullRequestQueue {
     }
 
     @Override
-    public Optional<String> submitEntry(ChangeId id, String commit, PullRequestOrigin origin, String submitter) {
-        entriesById.putIfAbsent(id, new QueueEntry(id, commit, origin, null));
+    public Optional<String> submitEntry(
+            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
+        entriesById.putIfAbsent(id, new QueueEntry(id, commit, List.of(commit), origin, null));
         return Optional.empty();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReconcilerTest {
@@ -207,6 +209,81 @@ class ReconcilerTest {
         assertThat(review.findBlockedChanges(List.of(CHILD, new ChangeId("pr-3-1"))))
                 .containsExactly(CHILD);
         assertThat(queue.entriesById.get(CHILD).isPending()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1, 100, true", // The parent was only fast-forwarded.
+        "4, 4, 100, true", // It was force-pushed before the approval.
+        "5, 5, 100, false",
+        "6, 6, 100, false",
+        "0, 6, 100, false", // It was opened, or its record was deleted, after the approval.
+        "0, 1, 0, false", // Its latest push is not on record yet.
+        "0, 1, 5, false" // It was closed before the approval.
+    })
+    void approvalAgainstAParentCountsOnlyIfItsBranchCannotHaveLostCommits(
+            long rewriteTime, long startTime, long endTime, boolean expectedQueued) {
+        InMemoryCodeHost.State parent = new InMemoryCodeHost.State();
+        parent.history = new PullRequest.HeadHistory(rewriteTime, startTime, endTime);
+        host.statesByNumber.put(3L, parent);
+        reconcileAfterFailover(3);
+        InMemoryCodeHost.State child = approveChild("branch-3");
+        reconcileAfterFailover(2);
+        assertThat(queue.containsChange(CHILD)).isEqualTo(expectedQueued);
+        assertThat(child.status.description())
+                .contains(expectedQueued ? "Queued" : "ada approved a diff that may have omitted commits");
+    }
+
+    @Test
+    void approvalAgainstABranchThatWasNeverQueuedDoesNotCount() {
+        approveChild("rejected");
+        reconcileAfterFailover(2);
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST);
+    }
+
+    @Test
+    void retargetedChildIsWithdrawnIfTheParentOfItsApprovalDoesNotLand() {
+        approveChild("branch-1");
+        reconcileAfterFailover(2);
+        queue.cancelChange(FIRST, "mei");
+        assertChildIsWithdrawn();
+    }
+
+    @Test
+    void forcePushThatRestoredTheHeadStillWithdrawsThePullRequest() {
+        pullRequest.history = new PullRequest.HeadHistory(2, 2, Long.MAX_VALUE);
+        assertThat(review.findBlockedChanges(List.of(FIRST))).containsExactly(FIRST);
+        assertThat(queue.entriesById.get(FIRST).isWithdrawn()).isTrue();
+    }
+
+    @Test
+    void unsupportedRuleStopsLandingAndAdmissionButCancelsNothing() {
+        host.unsupportedRules.add("the rule workflows");
+        assertThatThrownBy(() -> review.findBlockedChanges(List.of(FIRST))).hasMessageContaining("the rule workflows");
+        assertThat(openChild(false).status.description()).contains("the rule workflows");
+        reconcileAfterFailover(1);
+        assertThat(queue.entriesById.values()).singleElement().matches(QueueEntry::isPending);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void branchIsDeletedOnlyAfterItsChildrenWereRetargeted(boolean refusesRetargeting) {
+        InMemoryCodeHost.State child = openChild(false);
+        child.refusesRetargeting = refusesRetargeting;
+        queue.resolveChange(FIRST, LANDED);
+        reconcileAfterFailover(1);
+        reconcileAfterFailover(1);
+        assertThat(pullRequest.open).isFalse();
+        assertThat(child.base.name()).isEqualTo(refusesRetargeting ? "branch-1" : "main");
+        assertThat(host.deletedBranches).isEqualTo(refusesRetargeting ? List.of() : List.of("branch-1"));
+    }
+
+    /** Opens a pull request against main that was approved at time 5, against {@code baseBranch}. */
+    private InMemoryCodeHost.State approveChild(String baseBranch) {
+        InMemoryCodeHost.State child = new InMemoryCodeHost.State();
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, baseBranch, 5));
+        host.statesByNumber.put(2L, child);
+        return child;
     }
 
     private void assertChildIsWithdrawn() {

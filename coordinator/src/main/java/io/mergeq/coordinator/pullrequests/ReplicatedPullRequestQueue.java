@@ -10,6 +10,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
@@ -63,11 +64,18 @@ record ReplicatedPullRequestQueue(
     }
 
     @Override
-    public Optional<String> submitEntry(ChangeId id, String commit, PullRequestOrigin origin, String submitter) {
+    public Optional<String> submitEntry(
+            ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
         try {
             pendingLimit.admitBranch(id);
             BranchRequest request = new BranchRequest(id, origin.getHeadRef(), submitter, /* administrator= */ true)
                     .withPullRequest(origin, commit);
+            // An older coordinator would compute another commit from the message when it completes a landing.
+            if (service.readSubmissions(view -> view.readSubmissionLog(null).rulesVersion())
+                            .join()
+                    >= RulesVersion.V3) {
+                request = request.withCommitMessage(message);
+            }
             return Futures.getUnchecked(branches.submitBranch(request)) instanceof SubmissionResult.Rejected rejected
                     ? Optional.of(rejected.rejection().message())
                     : Optional.empty();
@@ -102,6 +110,11 @@ record ReplicatedPullRequestQueue(
     private static Optional<QueueEntry> createEntry(Submission submission, @Nullable Verdict verdict) {
         AcceptedBranch branch = AcceptedBranch.fromSubmission(submission);
         return Optional.ofNullable(branch.analysis().pullRequest())
-                .map(origin -> new QueueEntry(branch.getId(), branch.change().commit(), origin, verdict));
+                .map(origin -> new QueueEntry(
+                        branch.getId(),
+                        branch.change().commit(),
+                        branch.analysis().ownCommits(),
+                        origin,
+                        verdict));
     }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.ClusterDirectory;
 import io.mergeq.cli.cluster.LocalCluster;
@@ -127,6 +129,14 @@ final class Deployment implements Closeable {
         return pullRequests;
     }
 
+    List<String> listMainlineFiles() {
+        repository.runGit("fetch", host.getCloneUrl(), "HEAD");
+        return repository
+                .runGit("ls-tree", "-r", "--name-only", "FETCH_HEAD")
+                .lines()
+                .toList();
+    }
+
     ClusterDirectory getClusterDirectory() {
         return new ClusterDirectory(root.resolve("cluster"));
     }
@@ -199,6 +209,12 @@ final class Deployment implements Closeable {
     @Override
     public void close() throws IOException {
         resources.close();
+    }
+
+    /** Stops everything, and deletes the directory that holds its files. */
+    void closeAndDelete() throws IOException {
+        close();
+        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     /** Buildbot gets more workers than {@code budget}, so that only mergeq can limit the builds. */

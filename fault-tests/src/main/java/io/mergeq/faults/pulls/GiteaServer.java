@@ -23,6 +23,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A real Gitea. mergeq's account starts without any permission on the repository. */
 public final class GiteaServer implements TestHost {
@@ -89,26 +90,30 @@ public final class GiteaServer implements TestHost {
     }
 
     public void setPermission(String user, String permission) {
-        sendAsUser(ADMINISTRATOR, "PUT", "/collaborators/" + user, Map.of("permission", permission));
+        sendAsAdministrator("PUT", "/collaborators/" + user, Map.of("permission", permission));
     }
 
-    /** Makes {@code main} count only the approvals of a new team, whose only member is {@code user}. */
-    public void restrictApprovers(String user) {
+    /** Creates a team with the given permissions on the repository, whose only member is {@code user}. */
+    public void createTeam(String name, String user, String codePermission, String pullsPermission) {
         JsonNode team = client.sendJson(
                 "POST",
                 "/orgs/wutong/teams",
                 Map.of(
                         "name",
-                        "approvers",
+                        name,
                         "includes_all_repositories",
                         true,
                         "permission",
-                        "write",
+                        codePermission,
                         "units_map",
-                        Map.of("repo.code", "write", "repo.pulls", "write")));
+                        Map.of("repo.code", codePermission, "repo.pulls", pullsPermission)));
         client.sendJson("PUT", "/teams/" + team.path("id").asLong() + "/members/" + user, null);
-        sendAsUser(
-                ADMINISTRATOR,
+    }
+
+    /** Makes {@code main} count only the approvals of a new team, whose only member is {@code user}. */
+    public void restrictApprovers(String user) {
+        createTeam("approvers", user, "write", "write");
+        sendAsAdministrator(
                 "PATCH",
                 "/branch_protections/main",
                 Map.of("enable_approvals_whitelist", true, "approvals_whitelist_teams", List.of("approvers")));
@@ -141,8 +146,7 @@ public final class GiteaServer implements TestHost {
                 () -> !client.getJson(REPOSITORY_PATH).path("empty").asBoolean(),
                 Duration.ofMinutes(1));
         sendAsUser(CONTRIBUTOR, "POST", "/forks", Map.of());
-        sendAsUser(
-                ADMINISTRATOR,
+        sendAsAdministrator(
                 "POST",
                 "/branch_protections",
                 Map.of(
@@ -178,18 +182,14 @@ public final class GiteaServer implements TestHost {
     public void dismissReviews(long number) {
         String path = "/pulls/" + number + "/reviews";
         for (JsonNode review : client.getJson(REPOSITORY_PATH + path)) {
-            sendAsUser(
-                    ADMINISTRATOR,
-                    "POST",
-                    path + "/" + review.path("id").asLong() + "/dismissals",
-                    Map.of("message", "Withdrawn."));
+            sendAsAdministrator(
+                    "POST", path + "/" + review.path("id").asLong() + "/dismissals", Map.of("message", "Withdrawn."));
         }
     }
 
     @Override
     public void setRequiredCheck(String commit, boolean passed) {
-        sendAsUser(
-                ADMINISTRATOR,
+        sendAsAdministrator(
                 "POST",
                 "/statuses/" + commit,
                 Map.of("context", REQUIRED_CHECK, "state", passed ? "success" : "failure"));
@@ -206,7 +206,23 @@ public final class GiteaServer implements TestHost {
 
     @Override
     public void closePullRequest(long number) {
-        sendAsUser(ADMINISTRATOR, "PATCH", "/pulls/" + number, Map.of("state", "closed"));
+        sendAsAdministrator("PATCH", "/pulls/" + number, Map.of("state", "closed"));
+    }
+
+    @Override
+    public void retargetPullRequest(long number, String baseBranch) {
+        sendAsAdministrator("PATCH", "/pulls/" + number, Map.of("base", baseBranch));
+    }
+
+    @Override
+    public void enableBranchDeletion() {
+        sendAsAdministrator("PATCH", "", Map.of("has_pull_requests", true, "default_delete_branch_after_merge", true));
+    }
+
+    @Override
+    public String formatMergeSubject(long number, String title, String user, String branch) {
+        return "Merge pull request '" + title + "' (#" + number + ") from "
+                + (user.equals(CONTRIBUTOR) ? user + "/monorepo:" : "") + branch + " into main";
     }
 
     @Override
@@ -217,6 +233,7 @@ public final class GiteaServer implements TestHost {
                 .path("statuses");
         return new View(
                 pull.path("state").asText().equals("open"),
+                pull.at("/base/ref").asText(),
                 pull.path("merged").asBoolean() ? pull.path("merge_commit_sha").asText() : null,
                 Json.containsName(pull.path("labels"), CodeHostConfig.DEFAULT_LABEL),
                 Json.streamElements(statuses)
@@ -242,7 +259,12 @@ public final class GiteaServer implements TestHost {
         process.close();
     }
 
-    private JsonNode sendAsUser(String user, String method, String path, Object body) {
+    JsonNode sendAsAdministrator(String method, String path, @Nullable Object body) {
+        return sendAsUser(ADMINISTRATOR, method, path, body);
+    }
+
+    /** Sends a request to {@code path} of the repository. */
+    JsonNode sendAsUser(String user, String method, String path, @Nullable Object body) {
         return client.sendJson(method, REPOSITORY_PATH + path + "?sudo=" + user, body);
     }
 }

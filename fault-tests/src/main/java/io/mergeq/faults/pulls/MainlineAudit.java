@@ -25,7 +25,7 @@ record MainlineAudit(Deployment deployment) {
         for (String line : lines) {
             String[] fields = line.split(" ", 4);
             TestPullRequest source = approvedByCommit.remove(fields[2]);
-            if (source == null || !fields[3].equals(source.getTitle() + " (#" + source.getNumber() + ")")) {
+            if (source == null || !fields[3].equals(source.formatMergeSubject())) {
                 unexpectedCommits.add("unexpected commit " + line);
             }
             if (!repository.passesCheck(fields[0])) {
@@ -43,7 +43,7 @@ record MainlineAudit(Deployment deployment) {
                         "approved",
                         "mainline",
                         "the mainline is exactly the " + approvedCount
-                                + " approved commits, with their titles and numbers",
+                                + " approved commits, with the subjects of the merge button",
                         unexpectedCommits),
                 CheckResult.ofViolations(
                         "builds", "mainline", "all " + lines.size() + " mainline commits build", brokenCommits),

@@ -22,7 +22,13 @@ public interface TestHost extends Closeable {
      * @param mergeCommit null unless it shows as merged
      * @param status the description of mergeq's status on the head commit, or empty
      */
-    record View(boolean open, @Nullable String mergeCommit, boolean labelled, String status, List<String> comments) {}
+    record View(
+            boolean open,
+            String baseBranch,
+            @Nullable String mergeCommit,
+            boolean labelled,
+            String status,
+            List<String> comments) {}
 
     /** Returns the URL for reading the repository. */
     String getCloneUrl();
@@ -47,6 +53,14 @@ public interface TestHost extends Closeable {
     void setLabel(long number, String user, boolean present);
 
     void closePullRequest(long number);
+
+    void retargetPullRequest(long number, String baseBranch);
+
+    /** Makes the merge button delete the head branch. */
+    void enableBranchDeletion();
+
+    /** Returns the subject that the merge button proposes for a merge commit. */
+    String formatMergeSubject(long number, String title, String user, String branch);
 
     View readPullRequest(long number);
 

@@ -32,7 +32,7 @@ final class TestPullRequest {
     /** The landed change of a pull request, and when the host was first seen to show it as merged. */
     record Landing(ChangeDetail change, long shownAtMs) {}
 
-    /** Opens a pull request against {@code baseBranch} with one commit, which writes {@code files} on {@code parentCommit}. */
+    /** Opens a pull request against {@code baseBranch} with one commit, which writes {@code files} on {@code parentCommit}, or none if there is no file. */
     TestPullRequest(
             Deployment deployment,
             String author,
@@ -45,7 +45,11 @@ final class TestPullRequest {
         this.reviewer = TestHost.WRITERS.get((TestHost.WRITERS.indexOf(author) + 1) % TestHost.WRITERS.size());
         this.branch = branch;
         this.commit = parentCommit;
-        pushCommit(files);
+        if (files.isEmpty()) {
+            forcePush(parentCommit);
+        } else {
+            pushCommit(files);
+        }
         this.number = deployment.queryHost(host -> host.openPullRequest(author, branch, baseBranch, getTitle()));
         deployment.getPullRequests().add(this);
     }
@@ -60,6 +64,14 @@ final class TestPullRequest {
 
     String getReviewer() {
         return reviewer;
+    }
+
+    String getBranch() {
+        return branch;
+    }
+
+    String formatMergeSubject() {
+        return deployment.queryHost(host -> host.formatMergeSubject(number, getTitle(), author, branch));
     }
 
     String getTitle() {
@@ -81,7 +93,40 @@ final class TestPullRequest {
 
     TestPullRequest pushCommit(Map<String, String> files) {
         commit = deployment.getRepository().createCommit(branch, commit, files);
-        return updateHost(host -> deployment.getRepository().runGit("push", host.getPushUrl(author), branch));
+        return pushRefspec(branch);
+    }
+
+    /** Moves the branch to {@code newCommit}, which need not descend from its head. */
+    TestPullRequest forcePush(String newCommit) {
+        commit = newCommit;
+        return pushRefspec("+" + commit + ":refs/heads/" + branch);
+    }
+
+    /** Waits until the host has processed the latest push. */
+    TestPullRequest awaitHeadRef() {
+        deployment.waitUntil(
+                this + " to show " + commit,
+                () -> deployment
+                        .getRepository()
+                        .runGit(
+                                "ls-remote",
+                                deployment.queryHost(TestHost::getCloneUrl),
+                                "refs/pull/" + number + "/head")
+                        .startsWith(commit));
+        return this;
+    }
+
+    TestPullRequest deleteBranch() {
+        return pushRefspec(":refs/heads/" + branch);
+    }
+
+    TestPullRequest retargetPullRequest(String baseBranch) {
+        return updateHost(host -> host.retargetPullRequest(number, baseBranch));
+    }
+
+    TestPullRequest expectBase(String baseBranch) {
+        awaitView("the base " + baseBranch, view -> view.baseBranch().equals(baseBranch));
+        return this;
     }
 
     TestPullRequest submitReview(boolean approves) {
@@ -209,6 +254,10 @@ final class TestPullRequest {
 
     private String formatChangeId(int attemptNumber) {
         return "pr-" + number + "-" + attemptNumber;
+    }
+
+    private TestPullRequest pushRefspec(String refspec) {
+        return updateHost(host -> deployment.getRepository().runGit("push", host.getPushUrl(author), refspec));
     }
 
     private TestPullRequest updateHost(Consumer<TestHost> update) {

@@ -3,9 +3,8 @@ package io.mergeq.faults.pulls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ChangeState;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.ClientConfig;
@@ -52,9 +51,8 @@ abstract class AbstractCodeHostIT {
     @AfterAll
     void stopDeployment() throws IOException {
         if (deployment != null) {
-            deployment.close();
+            deployment.closeAndDelete();
         }
-        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     @Test
@@ -94,6 +92,93 @@ abstract class AbstractCodeHostIT {
                 .allMatch(check -> check.status() == CheckResult.Status.HOLDS)
                 .extracting(CheckResult::promise)
                 .contains("scenarios", "approved", "builds", "merged", "budget");
+    }
+
+    @Test
+    @Order(10)
+    void approvalOfAChildDoesNotLandCommitsThatItsDiffOmitted() {
+        deployment.getWebhooks().setMode(WebhookProxy.Mode.RELIABLE);
+        TestPullRequest rejected =
+                createScenario("rejected").openPullRequest("txt").submitReview(false);
+        TestPullRequest orphan = openApprovedChild(rejected);
+        deleteParent(rejected.closePullRequest(), orphan);
+        TestPullRequest retargeted = openApprovedChild(
+                        createScenario("bypassed").openPullRequest("txt"))
+                .retargetPullRequest("main");
+        TestPullRequest shortened = createScenario("shortened").openPullRequest("txt");
+        String keptCommit = shortened.getCommit();
+        TestPullRequest stale = openApprovedChild(
+                shortened.pushCommit(Map.of("m0/dropped", "text")).awaitHeadRef());
+        // Gitea can record the force-push after the first attempt has been queued, which then makes a second one.
+        shortened.forcePush(keptCommit).requestLanding();
+        deployment.waitUntil(
+                shortened + " to be merged", () -> shortened.readView().mergeCommit() != null);
+
+        for (TestPullRequest child : List.of(orphan, retargeted, stale)) {
+            child.expectBase("main").expectStatus("approved a diff that may have omitted commits");
+        }
+        assertThat(deployment.listMainlineFiles())
+                .contains("m0/shortened.txt")
+                .doesNotContain("m0/rejected.txt", "m0/bypassed.txt", "m0/dropped");
+        stale.submitReview(true).expectQueued().expectMerged();
+    }
+
+    @Test
+    @Order(11)
+    void approvalsOfAStackSurviveTheDeletionOfItsLandedBranches() {
+        deployment.updateHost(TestHost::enableBranchDeletion);
+        TestPullRequest bottom = createScenario("deleted").openPullRequest("txt");
+        TestPullRequest middle =
+                bottom.openChild(Map.of("m0/middle", "text")).submitReview(true).setCheck(true);
+        TestPullRequest top =
+                middle.openChild(Map.of("m0/top", "text")).submitReview(true).setCheck(true);
+        deployment.queryHost(
+                host -> host.openPullRequest(TestHost.WRITERS.get(0), top.getBranch(), "release", "Backport"));
+
+        bottom.enterQueue().expectMerged();
+        middle.expectBase("main").setLabel(true).expectQueued().expectMerged();
+        top.expectBase("main").setLabel(true).expectQueued().expectMerged();
+
+        assertThat(deployment
+                        .getRepository()
+                        .runGit("ls-remote", deployment.queryHost(TestHost::getCloneUrl), "deleted*")
+                        .lines())
+                .singleElement()
+                .asString()
+                .endsWith(top.getBranch());
+    }
+
+    @Test
+    @Order(12)
+    void pullRequestsThatShareACommitDoNotDecideEachOther() {
+        deployment.getClient().getControls().pauseLanding("test");
+        TestPullRequest first =
+                createScenario("shared").openPullRequest("txt").enterQueue().expectStatus("Queued");
+        TestPullRequest twin = new TestPullRequest(
+                        deployment, TestHost.WRITERS.get(0), "twin", "main", first.getCommit(), Map.of())
+                .requestLanding();
+        TestPullRequest superset = new TestPullRequest(
+                        deployment,
+                        TestHost.WRITERS.get(0),
+                        "superset",
+                        "main",
+                        first.getCommit(),
+                        Map.of("m0/superset", "text"))
+                .enterQueue();
+        twin.closePullRequest().expectStatus("Queued");
+
+        first.closePullRequest().awaitVerdict(ChangeState.CANCELLED);
+        superset.expectQueued();
+        deployment.getClient().getControls().resumeLanding();
+        superset.expectMerged();
+    }
+
+    /** Deletes the branch of the closed {@code parent}, and makes {@code child} target main as a user of this host would. */
+    abstract void deleteParent(TestPullRequest parent, TestPullRequest child);
+
+    private static TestPullRequest openApprovedChild(TestPullRequest parent) {
+        return parent.openChild(Map.of("m0/" + parent.getBranch() + "-child", "text"))
+                .requestLanding();
     }
 
     Scenario createScenario(String name) {

@@ -28,6 +28,13 @@ class GitHubIT extends AbstractCodeHostIT {
         return false;
     }
 
+    /** GitHub would close the child together with its base branch. */
+    @Override
+    void deleteParent(TestPullRequest parent, TestPullRequest child) {
+        child.retargetPullRequest("main");
+        parent.deleteBranch();
+    }
+
     @Test
     @Order(4)
     void labelOfATriagerAndFailedCheckOnASecondPageAreNoticed() {

@@ -30,6 +30,11 @@ class GiteaIT extends AbstractCodeHostIT {
         return true;
     }
 
+    @Override
+    void deleteParent(TestPullRequest parent, TestPullRequest child) {
+        server.sendAsAdministrator("DELETE", "/branches/" + parent.getBranch(), null);
+    }
+
     @Test
     @Order(4)
     void pollingAloneNoticesALabelAndARevokedPermission() {
@@ -92,7 +97,7 @@ class GiteaIT extends AbstractCodeHostIT {
     }
 
     @Test
-    @Order(7)
+    @Order(20)
     void approvalOnAStackCountsOnlyIfTheMainlinePermitsTheApprover() {
         deployment.getWebhooks().setMode(WebhookProxy.Mode.RELIABLE);
         TestPullRequest parent = createScenario("restricted").openPullRequest("txt");

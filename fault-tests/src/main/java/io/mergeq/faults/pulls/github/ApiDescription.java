@@ -87,7 +87,8 @@ final class ApiDescription {
     }
 
     int getSuccessStatus(Operation operation) {
-        return document.at(operation.pointer() + "/responses").has("200") ? 200 : 201;
+        JsonNode responses = document.at(operation.pointer() + "/responses");
+        return responses.has("200") ? 200 : responses.has("201") ? 201 : 204;
     }
 
     List<String> validateResponse(Operation operation, JsonNode body) {

@@ -3,6 +3,7 @@ package io.mergeq.faults.pulls.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -20,15 +21,20 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 
 /** Authenticates, limits, validates and answers the requests for the REST API, the GraphQL API and git. */
 final class GitHubRoutes {
     private static final String REST_PREFIX = "/api/v3";
     private static final long MAX_JWT_LIFETIME_S = 600;
+    private static final String SECONDARY_LIMIT_MESSAGE = "exceeded a secondary rate limit";
 
     private final RepositoryModel model;
     private final ApiDescription description;
@@ -83,13 +89,23 @@ final class GitHubRoutes {
         ApiDescription.Operation operation = description
                 .findOperation(context.req().getMethod(), path)
                 .orElseThrow(() -> new IllegalArgumentException("undocumented operation"));
-        if (operation.id().startsWith("apps/")) {
+        String currentName = readSetting(settings -> settings.repositoryName);
+        String name = operation.pathParameters().getOrDefault("repo", currentName);
+        if (!name.equals(currentName)) {
+            context.status(context.method().equals(HandlerType.GET) ? 301 : 307)
+                    .header("Location", context.fullUrl().replace("/" + name, "/" + currentName));
+            return;
+        }
+        if (operation.id().startsWith("apps/") && !operation.id().equals("apps/get-by-slug")) {
             requireAuthentication(context, isValidJwt(getCredential(context)));
         } else if (operation.id().equals("repos/create-repo-ruleset")) {
             requireAuthentication(context, getCredential(context).equals(administratorToken));
         } else {
             requireAuthentication(context, getCredential(context).equals(installationToken));
             int writeCount = context.method().equals(HandlerType.GET) ? 0 : 1;
+            if (writeCount > 0 && readSetting(settings -> settings.limitsWrites)) {
+                throw new HttpResponseException(403, SECONDARY_LIMIT_MESSAGE);
+            }
             chargeCost(context, Limit.REST_REQUESTS_PER_HOUR, 1);
             chargeCost(context, Limit.REST_POINTS_PER_MINUTE, 1 + 4 * writeCount);
             chargeCost(context, Limit.WRITES_PER_MINUTE, writeCount);
@@ -103,6 +119,10 @@ final class GitHubRoutes {
             response = Json.MAPPER.valueToTree(
                     new RestOperations(model, installationToken).executeOperation(operation, body));
         }
+        if (description.getSuccessStatus(operation) == 204) {
+            context.status(204);
+            return;
+        }
         requireNoProblems(description.validateResponse(operation, response));
         context.status(description.getSuccessStatus(operation))
                 .contentType("application/json")
@@ -113,6 +133,21 @@ final class GitHubRoutes {
         requireAuthentication(context, getCredential(context).equals(installationToken));
         chargeCost(context, Limit.GRAPHQL_QUERIES_PER_MINUTE, 1);
         JsonNode request = Json.MAPPER.readTree(context.bodyAsBytes());
+        synchronized (model) {
+            model.settings.queryCount++;
+        }
+        if (readSetting(settings -> settings.limitsQueries)) {
+            context.result(Json.MAPPER.writeValueAsBytes(
+                    Map.of("errors", List.of(Map.of("message", SECONDARY_LIMIT_MESSAGE)))));
+            return;
+        }
+        if (Pattern.compile("pullRequest\\(number")
+                        .matcher(request.path("query").asText())
+                        .results()
+                        .count()
+                > readSetting(settings -> settings.maxBatchSize)) {
+            throw new HttpResponseException(502, "the query timed out");
+        }
         GraphQlEndpoint.Response response;
         synchronized (model) {
             response = graphQl.executeQuery(
@@ -121,8 +156,22 @@ final class GitHubRoutes {
         }
         requireNoProblems(response.result().getErrors());
         chargeCost(context, Limit.GRAPHQL_POINTS_PER_HOUR, response.points());
-        context.contentType("application/json")
-                .result(Json.MAPPER.writeValueAsBytes(response.result().toSpecification()));
+        Map<String, Object> body = new HashMap<>(response.result().toSpecification());
+        if (!response.forbiddenPaths().isEmpty()) {
+            body.put(
+                    "errors",
+                    Lists.transform(
+                            response.forbiddenPaths(),
+                            path -> Map.of(
+                                    "type", "FORBIDDEN", "path", path, "message", "not accessible by integration")));
+        }
+        context.contentType("application/json").result(Json.MAPPER.writeValueAsBytes(body));
+    }
+
+    private <T> T readSetting(Function<ServerSettings, T> reader) {
+        synchronized (model) {
+            return reader.apply(model.settings);
+        }
     }
 
     /** Begins a fetch or a push, as gitprotocol-http(5) describes. */
@@ -142,6 +191,10 @@ final class GitHubRoutes {
     private void receivePush(Context context) throws IOException {
         requireGitAuthentication(context);
         chargeCost(context, Limit.PUSHES_PER_MINUTE, 1);
+        if (readSetting(settings -> settings.classicProtection.containsKey("requiredStatusCheckContexts"))) {
+            throw new HttpResponseException(
+                    403, "GH006: the required status checks of classic protection apply to every push");
+        }
         String oldTip = RepositoryModel.readBranchTip(model.gitDirectory, "main");
         context.contentType("application/x-git-receive-pack-result").result(runGitService(context, "receive-pack"));
         synchronized (model) {

@@ -3,9 +3,9 @@ package io.mergeq.faults.pulls.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import io.javalin.Javalin;
 import io.javalin.http.HttpResponseException;
-import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
@@ -104,6 +104,7 @@ public final class GitHubServer implements TestHost {
 
     @Override
     public void protectMainline() {
+        updateModel(() -> model.settings.publicApps.put("ci", Map.of("id", RepositoryModel.CI_APP_ID)));
         updateModel(() -> model.rulesets.add(Json.MAPPER.valueToTree(Map.of(
                 "conditions", Map.of("ref_name", Map.of("include", List.of("refs/heads/main"))),
                 "bypass_actors", List.of(Map.of("actor_id", RepositoryModel.APP_ID)),
@@ -131,7 +132,12 @@ public final class GitHubServer implements TestHost {
     public long openPullRequest(String user, String branch, String baseBranch, String title) {
         synchronized (model) {
             model.pulls.add(new RepositoryModel.Pull(
-                    model.pulls.size() + 1, title, branch, user.equals(CONTRIBUTOR), baseBranch));
+                    model.pulls.size() + 1,
+                    title,
+                    branch,
+                    user.equals(CONTRIBUTOR),
+                    baseBranch,
+                    model.takeEventTime()));
             model.detectPushes();
             return model.pulls.size();
         }
@@ -147,6 +153,8 @@ public final class GitHubServer implements TestHost {
                         Map.of(
                                 "state",
                                 approves ? "APPROVED" : "CHANGES_REQUESTED",
+                                "submittedAt",
+                                model.takeEventTime(),
                                 "author",
                                 createUser(user),
                                 "commit",
@@ -174,15 +182,10 @@ public final class GitHubServer implements TestHost {
     public void setLabel(long number, String user, boolean present) {
         editPull(number, present ? "labeled" : "unlabeled", pull -> {
             if (present && !pull.labelled) {
-                pull.labelEvents.add(Map.of(
-                        "__typename",
+                model.addEvent(
+                        pull,
                         "LabeledEvent",
-                        "id",
-                        "LE_" + number + "_" + pull.labelEvents.size(),
-                        "label",
-                        Map.of("name", CodeHostConfig.DEFAULT_LABEL),
-                        "actor",
-                        createUser(user)));
+                        Map.of("label", Map.of("name", CodeHostConfig.DEFAULT_LABEL), "actor", createUser(user)));
             }
             pull.labelled = present;
         });
@@ -194,13 +197,30 @@ public final class GitHubServer implements TestHost {
     }
 
     @Override
+    public void retargetPullRequest(long number, String baseBranch) {
+        editPull(number, "edited", pull -> model.changeBase(pull, baseBranch));
+    }
+
+    @Override
+    public void enableBranchDeletion() {
+        updateModel(() -> model.settings.deletesBranches = true);
+    }
+
+    @Override
+    public String formatMergeSubject(long number, String title, String user, String branch) {
+        return GraphQlObjects.formatMergeSubject(number, user.equals(CONTRIBUTOR), branch);
+    }
+
+    @Override
     public View readPullRequest(long number) {
         synchronized (model) {
             RepositoryModel.Pull pull = model.getPull(number);
-            RepositoryModel.CheckRun status =
-                    model.getCheckRuns(pull.headCommit).get(CodeHost.STATUS_NAME);
+            RepositoryModel.CheckRun status = Streams.findLast(model.getCheckRuns(pull.headCommit).stream()
+                            .filter(run -> run.appId() == RepositoryModel.APP_ID))
+                    .orElse(null);
             return new View(
                     pull.open,
+                    pull.baseBranch,
                     pull.mergeCommit,
                     pull.labelled,
                     status == null ? "" : status.fields().at("/output/title").asText(),
@@ -230,6 +250,10 @@ public final class GitHubServer implements TestHost {
     public void close() {
         pushDetector.shutdownNow();
         server.stop();
+    }
+
+    void editModel(Consumer<RepositoryModel> edit) {
+        updateModel(() -> edit.accept(model));
     }
 
     private void editPull(long number, String event, Consumer<RepositoryModel.Pull> edit) {
@@ -266,8 +290,9 @@ public final class GitHubServer implements TestHost {
         }
     }
 
-    private static Map<String, String> createUser(String login) {
-        return Map.of("__typename", "User", "login", login);
+    /** GraphQL names an App's account without the suffix "[bot]". */
+    static Map<String, String> createUser(String login) {
+        return Map.of("__typename", login.endsWith("[bot]") ? "Bot" : "User", "login", login.replace("[bot]", ""));
     }
 
     /** Writes a new private key in PKCS #1 format, as GitHub issues it, and returns its public key. */

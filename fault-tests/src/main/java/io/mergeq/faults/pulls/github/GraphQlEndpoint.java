@@ -7,6 +7,7 @@ import graphql.GraphQL;
 import graphql.Scalars;
 import graphql.schema.DataFetcher;
 import graphql.schema.DataFetchingEnvironment;
+import graphql.schema.GraphQLTypeUtil;
 import graphql.schema.TypeResolver;
 import graphql.schema.idl.FieldWiringEnvironment;
 import graphql.schema.idl.InterfaceWiringEnvironment;
@@ -21,6 +22,7 @@ import io.mergeq.codehost.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +45,11 @@ final class GraphQlEndpoint implements WiringFactory {
         Object resolveValue(Map<String, Object> arguments);
     }
 
+    /** The value of a field that the App may not read. GitHub returns null for it, beside an error of type FORBIDDEN. */
+    static final Object FORBIDDEN = new Object();
+
     /** A query's result, and its cost: one point for every 100 connections that it read, and at least one. */
-    record Response(ExecutionResult result, int points) {}
+    record Response(ExecutionResult result, int points, List<List<Object>> forbiddenPaths) {}
 
     GraphQlEndpoint(Path schemaFile) throws IOException {
         // GitHub deprecates fields that their interfaces do not, which graphql-java refuses.
@@ -60,14 +65,15 @@ final class GraphQlEndpoint implements WiringFactory {
 
     Response executeQuery(JsonNode request, Map<String, Object> root) {
         AtomicInteger connectionCount = new AtomicInteger();
+        List<List<Object>> forbiddenPaths = new ArrayList<>();
         Map<String, Object> variables =
                 Json.MAPPER.convertValue(request.path("variables"), new TypeReference<Map<String, Object>>() {});
         ExecutionResult result =
                 executor.execute(input -> input.query(request.path("query").asText())
                         .variables(variables)
                         .root(root)
-                        .graphQLContext(Map.of(AtomicInteger.class, connectionCount)));
-        return new Response(result, Math.max(1, Math.round(connectionCount.get() / 100f)));
+                        .graphQLContext(Map.of(AtomicInteger.class, connectionCount, FORBIDDEN, forbiddenPaths)));
+        return new Response(result, Math.max(1, Math.round(connectionCount.get() / 100f)), forbiddenPaths);
     }
 
     @Override
@@ -98,8 +104,14 @@ final class GraphQlEndpoint implements WiringFactory {
     private static @Nullable Object fetchField(DataFetchingEnvironment environment) {
         Map<String, Object> source = Objects.requireNonNull(environment.getSource());
         Object stored = source.get(environment.getField().getName());
+        if (FORBIDDEN.equals(stored)) {
+            Objects.requireNonNull(environment.getGraphQlContext().<List<List<Object>>>get(FORBIDDEN))
+                    .add(environment.getExecutionStepInfo().getPath().toList());
+            return null;
+        }
         Object value = stored instanceof Field field ? field.resolveValue(environment.getArguments()) : stored;
-        return value instanceof List<?> nodes && !source.containsKey("pageInfo")
+        return value instanceof List<?> nodes
+                        && !GraphQLTypeUtil.isList(GraphQLTypeUtil.unwrapNonNull(environment.getFieldType()))
                 ? createPage(nodes, environment)
                 : value;
     }
@@ -123,6 +135,12 @@ final class GraphQlEndpoint implements WiringFactory {
                 "edges",
                 page,
                 "pageInfo",
-                Map.of("hasNextPage", end < nodes.size(), "endCursor", Integer.toString(end)));
+                Map.of(
+                        "hasPreviousPage",
+                        start > 0,
+                        "hasNextPage",
+                        end < nodes.size(),
+                        "endCursor",
+                        Integer.toString(end)));
     }
 }

@@ -9,29 +9,58 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Presents {@code model} as the objects of GitHub's GraphQL schema. The caller synchronizes on {@code model}. */
 record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
+    private static final List<String> CLASSIC_FLAGS = List.of(
+            "requiresApprovingReviews",
+            "requiresCodeOwnerReviews",
+            "requireLastPushApproval",
+            "requiresConversationResolution",
+            "requiresStatusChecks",
+            "requiresDeployments",
+            "requiresLinearHistory",
+            "requiresCommitSignatures",
+            "lockBranch",
+            "restrictsPushes");
+
     Map<String, Object> createRoot() {
         GraphQlEndpoint.Field pullRequest = arguments ->
                 createPullRequest(model.getPull((Integer) Objects.requireNonNull(arguments.get("number"))));
         GraphQlEndpoint.Field pullRequests = arguments -> model.pulls.stream()
                 .filter(pull -> pull.open || !List.of("OPEN").equals(arguments.get("states")))
+                .filter(pull -> pull.baseBranch.equals(arguments.getOrDefault("baseRefName", pull.baseBranch)))
                 .filter(pull -> !arguments.containsKey("labels")
                         || (pull.labelled
                                 && List.of(CodeHostConfig.DEFAULT_LABEL).equals(arguments.get("labels"))))
                 .map(this::createPullRequest)
                 .toList();
-        GraphQlEndpoint.Field collaborators = arguments ->
-                List.of(Map.of("permission", TestHost.WRITERS.contains(arguments.get("login")) ? "WRITE" : "TRIAGE"));
+        // An App is never a collaborator.
+        GraphQlEndpoint.Field collaborators = arguments -> TestHost.WRITERS.contains(arguments.get("login"))
+                ? List.of(Map.of("permission", "WRITE"))
+                : TestHost.CONTRIBUTOR.equals(arguments.get("login"))
+                        ? List.of(Map.of("permission", "TRIAGE"))
+                        : List.of();
+        GraphQlEndpoint.Field ref = arguments ->
+                createRef(String.valueOf(arguments.get("qualifiedName")).replaceFirst("^refs/heads/", ""));
         GraphQlEndpoint.Field object = arguments -> Map.of(
                 "__typename", "Commit", "statusCheckRollup", createRollup(String.valueOf(arguments.get("expression"))));
         return Map.of(
                 "repository",
                 Map.of(
                         "defaultBranchRef",
-                        createRef("main"),
+                        Objects.requireNonNull(createRef("main")),
+                        "ref",
+                        ref,
+                        "mergeCommitAllowed",
+                        true,
+                        "squashMergeAllowed",
+                        true,
+                        "deleteBranchOnMerge",
+                        model.settings.deletesBranches,
                         "pullRequest",
                         pullRequest,
                         "pullRequests",
@@ -66,16 +95,28 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 pull.updatedAt.toString()));
         List<Map<String, Object>> reviews = List.copyOf(pull.reviewsByUser.values());
         fields.putAll(Map.of(
-                "baseRef",
-                createRef(pull.baseBranch),
+                "createdAt",
+                pull.createdAt,
+                "viewerMergeHeadlineText",
+                formatMergeSubject(pull.number, pull.fromFork, pull.headBranch),
+                "viewerMergeBodyText",
+                pull.title,
+                "reviewThreads",
+                pull.threads,
+                "reviewRequests",
+                List.of(),
                 "labels",
                 pull.listLabels(),
                 "timelineItems",
-                pull.labelEvents,
+                pull.events,
                 "latestOpinionatedReviews",
                 reviews,
                 "statusCheckRollup",
                 createRollup(pull.headCommit)));
+        Optional.ofNullable(createRef(pull.baseBranch)).ifPresent(ref -> fields.put("baseRef", ref));
+        if (!pull.open) {
+            fields.put("closedAt", pull.closedAt);
+        }
         if (pull.baseBranch.equals("main")) {
             fields.put(
                     "reviewDecision",
@@ -87,17 +128,35 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
         return fields;
     }
 
-    private Map<String, Object> createRef(String branch) {
-        return Map.of(
+    static String formatMergeSubject(long number, boolean fromFork, String branch) {
+        return "Merge pull request #" + number + " from " + (fromFork ? TestHost.CONTRIBUTOR : "wutong") + "/" + branch;
+    }
+
+    private @Nullable Map<String, Object> createRef(String branch) {
+        String tip = RepositoryModel.readBranchTip(model.gitDirectory, branch);
+        Map<String, Object> fields = new HashMap<>(Map.of(
                 "name",
                 branch,
                 "target",
-                Map.of("__typename", "Commit", "oid", RepositoryModel.readBranchTip(model.gitDirectory, branch)),
+                Map.of("__typename", "Commit", "oid", tip),
                 "rules",
                 Lists.transform(
                         model.listBranchRules(branch),
                         rule -> Map.of(
-                                "type", Ascii.toUpperCase(rule.path("type").asText()))));
+                                "type", Ascii.toUpperCase(rule.path("type").asText()))),
+                "associatedPullRequests",
+                model.pulls.stream()
+                        .filter(pull -> pull.open && !pull.fromFork && pull.headBranch.equals(branch))
+                        .map(pull -> Map.of("number", pull.number))
+                        .toList()));
+        if (branch.equals("main") && !model.settings.classicProtection.isEmpty()) {
+            Map<String, Object> protection = new HashMap<>(
+                    Map.of("id", "BPR_1", "bypassPullRequestAllowances", List.of(), "pushAllowances", List.of()));
+            CLASSIC_FLAGS.forEach(flag -> protection.put(flag, false));
+            protection.putAll(model.settings.classicProtection);
+            fields.put("branchProtectionRule", protection);
+        }
+        return tip.isEmpty() ? null : fields;
     }
 
     private Map<String, Object> createRollup(String commit) {
@@ -105,12 +164,13 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 "commit",
                 Map.of("oid", commit),
                 "contexts",
-                model.getCheckRuns(commit).values().stream()
-                        .map(GraphQlObjects::createCheckRun)
+                Stream.concat(
+                                model.getCheckRuns(commit).stream().map(this::createCheckRun),
+                                model.statusesByCommit.get(commit).stream())
                         .toList());
     }
 
-    private static Map<String, Object> createCheckRun(RepositoryModel.CheckRun run) {
+    private Map<String, Object> createCheckRun(RepositoryModel.CheckRun run) {
         JsonNode stored = run.fields();
         Map<String, Object> fields = new HashMap<>(Map.of(
                 "__typename",
@@ -123,8 +183,18 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                 stored.at("/output/title").asText(),
                 "detailsUrl",
                 stored.path("details_url").asText(),
+                "isRequired",
+                (GraphQlEndpoint.Field) arguments -> run.appId() == RepositoryModel.CI_APP_ID
+                        && stored.path("name").asText().equals(TestHost.REQUIRED_CHECK)
+                        && model.getPull((Integer) Objects.requireNonNull(arguments.get("pullRequestNumber")))
+                                .baseBranch
+                                .equals("main"),
                 "checkSuite",
-                Map.of("app", Map.of("databaseId", run.appId()))));
+                Map.of(
+                        "app",
+                        model.settings.isVisibleApp(run.appId())
+                                ? Map.of("databaseId", run.appId())
+                                : GraphQlEndpoint.FORBIDDEN)));
         if (stored.has("conclusion")) {
             fields.put("conclusion", Ascii.toUpperCase(stored.path("conclusion").asText()));
         }

@@ -2,12 +2,15 @@ package io.mergeq.faults.pulls.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.mergeq.codehost.Json;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.faults.pulls.Programs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -25,26 +28,31 @@ final class RepositoryModel {
     static final int APP_ID = 4242;
     static final int CI_APP_ID = 15;
 
-    /** A pull request. Reviews and label events have the fields of their GraphQL types. */
+    /** A pull request. Reviews and events have the fields of their GraphQL types. */
     static final class Pull {
         final int number;
         final String title;
         final String headBranch;
         final boolean fromFork;
         final Map<String, Map<String, Object>> reviewsByUser = new LinkedHashMap<>();
-        final List<Map<String, Object>> labelEvents = new ArrayList<>();
+        final List<Map<String, Object>> events = new ArrayList<>();
+        final List<Map<String, Object>> threads = new ArrayList<>();
+        final String createdAt;
         final List<String> comments = new ArrayList<>();
         String baseBranch;
         String headCommit = "";
         boolean open = true;
         boolean labelled;
+        boolean inNativeStack;
+        String closedAt = "";
 
         @Nullable
         String mergeCommit;
 
         Instant updatedAt = Instant.EPOCH;
 
-        Pull(int number, String title, String headBranch, boolean fromFork, String baseBranch) {
+        Pull(int number, String title, String headBranch, boolean fromFork, String baseBranch, String createdAt) {
+            this.createdAt = createdAt;
             this.number = number;
             this.title = title;
             this.headBranch = headBranch;
@@ -65,10 +73,16 @@ final class RepositoryModel {
     final List<Pull> pulls = new ArrayList<>();
     final List<JsonNode> labels = new ArrayList<>();
     final List<JsonNode> rulesets = new ArrayList<>();
+    ServerSettings settings = new ServerSettings();
+
+    /** The fields of each {@code StatusContext}. */
+    final ListMultimap<String, Map<String, Object>> statusesByCommit = ArrayListMultimap.create();
+
     JsonNode webhookSettings = Json.MAPPER.createObjectNode();
 
     private final List<CheckRun> checkRuns = new ArrayList<>();
-    private final Map<String, Map<String, CheckRun>> checkRunsByCommitAndName = new HashMap<>();
+    private final ListMultimap<String, CheckRun> checkRunsByCommit = ArrayListMultimap.create();
+    private Instant lastEventTime = Instant.EPOCH;
     private final BiConsumer<String, Map<String, Object>> webhookSender;
 
     /** {@code webhookSender} takes the name of a webhook's schema and its payload. */
@@ -91,20 +105,44 @@ final class RepositoryModel {
     void editPull(long number, String event, Consumer<Pull> edit) {
         Pull pull = getPull(number);
         edit.accept(pull);
+        if (!pull.open && pull.closedAt.isEmpty()) {
+            pull.closedAt = takeEventTime();
+        }
         pull.updatedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         webhookSender.accept(
                 "pull-request-" + event, Map.of("pull_request", Map.of("number", number, "labels", pull.listLabels())));
     }
 
-    /** Returns the latest check run of each name. */
-    Map<String, CheckRun> getCheckRuns(String commit) {
-        return checkRunsByCommitAndName.computeIfAbsent(commit, unused -> new LinkedHashMap<>());
+    /** Returns a time in whole seconds. Users act at least a second apart, so the clock advances for those that act faster. */
+    String takeEventTime() {
+        lastEventTime = Instant.ofEpochSecond(
+                Math.max(lastEventTime.getEpochSecond() + 1, Instant.now().getEpochSecond()));
+        return lastEventTime.toString();
+    }
+
+    void addEvent(Pull pull, String type, Map<String, Object> fields) {
+        Map<String, Object> event = new HashMap<>(fields);
+        event.putAll(Map.of(
+                "__typename", type, "id", "E_" + pull.number + "_" + pull.events.size(), "createdAt", takeEventTime()));
+        pull.events.add(event);
+    }
+
+    void changeBase(Pull pull, String branch) {
+        if (!branch.equals(pull.baseBranch)) {
+            addEvent(pull, "BaseRefChangedEvent", Map.of("previousRefName", pull.baseBranch));
+            pull.baseBranch = branch;
+        }
+    }
+
+    /** Returns all check runs of {@code commit}, oldest first. Like GitHub's rollup, it includes those that were replaced. */
+    List<CheckRun> getCheckRuns(String commit) {
+        return checkRunsByCommit.get(commit);
     }
 
     int createCheckRun(int appId, JsonNode fields) {
         CheckRun run = new CheckRun(checkRuns.size() + 1, appId, Json.MAPPER.createObjectNode());
         checkRuns.add(run);
-        getCheckRuns(fields.path("head_sha").asText()).put(fields.path("name").asText(), run);
+        getCheckRuns(fields.path("head_sha").asText()).add(run);
         return updateCheckRun(run.id(), fields);
     }
 
@@ -130,12 +168,21 @@ final class RepositoryModel {
         return rules;
     }
 
-    /** Moves the head of each open pull request whose branch has moved. */
+    /** Moves the head of each open pull request whose branch has moved, and closes those that have lost a branch. */
     void detectPushes() {
         for (Pull pull : pulls) {
             Path source = pull.fromFork ? forkDirectory : gitDirectory;
             String tip = pull.open ? readBranchTip(source, pull.headBranch) : pull.headCommit;
-            if (!tip.equals(pull.headCommit)) {
+            if (pull.open
+                    && (tip.isEmpty()
+                            || readBranchTip(gitDirectory, pull.baseBranch).isEmpty())) {
+                editPull(pull.number, "closed", unused -> pull.open = false);
+            } else if (!tip.equals(pull.headCommit)) {
+                if (!pull.headCommit.isEmpty()
+                        && !Programs.runGit(source, "rev-list", "-1", tip + ".." + pull.headCommit)
+                                .isEmpty()) {
+                    addEvent(pull, "HeadRefForcePushedEvent", Map.of());
+                }
                 Programs.runGit(
                         source,
                         "push",
@@ -161,9 +208,12 @@ final class RepositoryModel {
         }
     }
 
+    /** Returns the tip of {@code branch}, or empty if it does not exist. */
     static String readBranchTip(Path repository, String branch) {
         try {
             return Files.readString(repository.resolve("refs/heads/" + branch)).strip();
+        } catch (NoSuchFileException e) {
+            return "";
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,9 +2,13 @@ package io.mergeq.faults.pulls.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import io.javalin.http.HttpResponseException;
+import io.mergeq.codehost.Json;
+import io.mergeq.faults.pulls.Programs;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -37,13 +41,21 @@ record RestOperations(RepositoryModel model, String installationToken) {
         Supplier<RepositoryModel.Pull> issue = () -> model.getPull(Long.parseLong(parameter.apply("issue_number")));
         return switch (operation.id()) {
             case "apps/get-repo-installation" -> INSTALLATION;
-            case "apps/create-installation-access-token" -> Map.of("token", installationToken);
+            case "apps/create-installation-access-token" -> {
+                if (!List.of(model.settings.repositoryName).containsAll(Json.listTexts(body.path("repositories")))) {
+                    throw new HttpResponseException(422, "a repository does not exist");
+                }
+                yield Map.of("token", installationToken);
+            }
+            case "apps/get-by-slug" ->
+                Optional.ofNullable(model.settings.publicApps.get(parameter.apply("app_slug")))
+                        .orElseThrow(() -> new HttpResponseException(404, "Not Found"));
             case "apps/get-webhook-config-for-app" -> model.webhookSettings;
             case "apps/update-webhook-config-for-app" -> {
                 model.webhookSettings = body;
                 yield body;
             }
-            case "repos/get" -> Map.of("default_branch", "main");
+            case "repos/get" -> Map.of("id", 1, "default_branch", "main");
             case "repos/get-branch-rules" -> model.listBranchRules(parameter.apply("branch"));
             case "repos/create-repo-ruleset" -> addElement(model.rulesets, body);
             case "repos/get-repo-ruleset" -> {
@@ -69,11 +81,24 @@ record RestOperations(RepositoryModel model, String installationToken) {
             }
             case "pulls/update" -> {
                 model.editPull(Long.parseLong(parameter.apply("pull_number")), "edited", pull -> {
-                    pull.baseBranch = body.path("base").asText(pull.baseBranch);
+                    if (body.has("base") && pull.inNativeStack) {
+                        throw new HttpResponseException(422, "the pull request is part of a stack");
+                    }
+                    model.changeBase(pull, body.path("base").asText(pull.baseBranch));
                     pull.open &= !body.path("state").asText().equals("closed");
                 });
                 yield Map.of();
             }
+            case "pulls/get" ->
+                model.getPull(Long.parseLong(parameter.apply("pull_number"))).inNativeStack
+                        ? Map.of("stack", Map.of("number", 1))
+                        : Map.of();
+            case "pull-request-stacks/unstack" -> {
+                model.pulls.forEach(pull -> pull.inNativeStack = false);
+                yield Map.of();
+            }
+            case "git/delete-ref" ->
+                Programs.runGit(model.gitDirectory, "update-ref", "-d", "refs/" + parameter.apply("ref"));
             case "checks/create" -> Map.of("id", model.createCheckRun(RepositoryModel.APP_ID, body));
             case "checks/update" ->
                 Map.of("id", model.updateCheckRun(Integer.parseInt(parameter.apply("check_run_id")), body));

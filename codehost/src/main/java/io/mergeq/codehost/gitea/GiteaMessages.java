@@ -1,0 +1,100 @@
+package io.mergeq.codehost.gitea;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import io.mergeq.config.LandingConfig;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Composes the commit message that Gitea's merge button proposes, from the repository's template if it has one. Thread-safe. */
+final class GiteaMessages {
+    private static final Duration TEMPLATE_MAX_AGE = Duration.ofMinutes(1);
+    private static final Pattern VARIABLE = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+))");
+    private static final Pattern CLOSING_REFERENCE =
+            Pattern.compile("(?i)\\b(?:close[sd]?|fix(?:e[sd])?|resolve[sd]?):? +(#\\d+)");
+
+    private final boolean squashes;
+    private final Supplier<Optional<String>> template;
+
+    GiteaMessages(GiteaApi api, LandingConfig.MergeMethod method) {
+        this.squashes = method == LandingConfig.MergeMethod.SQUASH;
+        this.template = Suppliers.memoizeWithExpiration(
+                () -> api.repository
+                        .findJson("/contents/.gitea/default_merge_message/" + method.name() + "_TEMPLATE.md")
+                        .map(file -> new String(
+                                Base64.getMimeDecoder()
+                                        .decode(file.path("content").asText()),
+                                UTF_8)),
+                TEMPLATE_MAX_AGE);
+    }
+
+    String composeMessage(JsonNode pull, List<JsonNode> reviews, String defaultBranch) {
+        String title = pull.path("title").asText().replaceAll("\\p{Cntrl}", " ");
+        String description = pull.path("body").asText("").replace("\r\n", "\n").strip();
+        String reference = "#" + pull.path("number").asLong();
+        String headBranch = pull.at("/head/label").asText();
+        String reviewedOn = "Reviewed-on: " + pull.path("html_url").asText();
+        String reviewedBy = reviews.stream()
+                .filter(review -> review.path("official").asBoolean()
+                        && !review.path("dismissed").asBoolean()
+                        && review.path("state").asText().equals("APPROVED"))
+                .map(review -> "Reviewed-by: " + formatIdentity(review.path("user")) + "\n")
+                .collect(Collectors.joining());
+        Optional<String> text = template.get();
+        if (text.isEmpty()) {
+            String source = pull.at("/head/repo_id").equals(pull.at("/base/repo_id"))
+                    ? headBranch
+                    : pull.at("/head/repo/full_name").asText() + ":" + headBranch;
+            String start = squashes
+                    ? (title + " (" + reference + ")\n\n" + description).strip()
+                    : "Merge pull request '" + title + "' (" + reference + ") from " + source + " into "
+                            + defaultBranch;
+            return start + "\n\n" + reviewedOn + "\n" + reviewedBy;
+        }
+        Map<String, String> variables = Map.ofEntries(
+                Map.entry("BaseRepoOwnerName", pull.at("/base/repo/owner/login").asText()),
+                Map.entry("BaseRepoName", pull.at("/base/repo/name").asText()),
+                Map.entry("BaseBranch", defaultBranch),
+                Map.entry("HeadRepoOwnerName", pull.at("/head/repo/owner/login").asText()),
+                Map.entry("HeadRepoName", pull.at("/head/repo/name").asText()),
+                Map.entry("HeadBranch", headBranch),
+                Map.entry("PullRequestTitle", title),
+                Map.entry("PullRequestDescription", description),
+                Map.entry("PullRequestPosterName", pull.at("/user/login").asText()),
+                Map.entry("PullRequestIndex", reference.substring(1)),
+                Map.entry("PullRequestReference", reference),
+                Map.entry(
+                        "ClosingIssues",
+                        CLOSING_REFERENCE
+                                .matcher(description)
+                                .results()
+                                .map(match -> "close " + match.group(1))
+                                .distinct()
+                                .collect(Collectors.joining(", "))),
+                Map.entry("ReviewedOn", reviewedOn),
+                Map.entry("ReviewedBy", reviewedBy));
+        List<String> parts = Splitter.on('\n')
+                .limit(2)
+                .trimResults()
+                .splitToList(text.get().replace("\r\n", "\n").strip());
+        return VARIABLE.matcher(String.join("\n\n", parts))
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        variables.getOrDefault(match.group(match.group(1) == null ? 2 : 1), "")));
+    }
+
+    private static String formatIdentity(JsonNode user) {
+        String name = user.path("full_name").asText().strip();
+        return (name.isEmpty() ? user.path("login").asText() : name) + " <"
+                + user.path("email").asText() + ">";
+    }
+}

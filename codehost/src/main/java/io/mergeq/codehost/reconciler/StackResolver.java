@@ -1,0 +1,126 @@
+package io.mergeq.codehost.reconciler;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.mergeq.codehost.BranchRules;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.core.queue.ChangeId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates stacked pull requests to the changes of their parents. Thread-safe.
+ *
+ * <p>An approval covers the commits that its base branch lacked at that time, and no host records that branch's tip. It is safe
+ * to count if that tip is an ancestor of a parent's queued or landed commit, because then every omitted commit belongs to another
+ * approved change. That holds if the parent's pull request was open at the approval, and was only fast-forwarded since.
+ */
+final class StackResolver {
+    private static final int MAX_CACHE_SIZE = 50_000;
+
+    private record Approval(BranchRules.Review review, ChangeId parent) {}
+
+    private record Head(long number, String commit) {}
+
+    private final PullRequestQueue queue;
+    private final AdmissionRules rules;
+    private final Cache<String, QueueEntry> landedEntriesByBranch = createCache();
+    private final Cache<Approval, Boolean> verifiedApprovals = createCache();
+
+    /** Gitea deletes its record of pushes when the base changes, so the start of that record is read beforehand. */
+    private final Cache<Head, Long> historyStartsBeforeRetargeting = createCache();
+
+    StackResolver(PullRequestQueue queue, AdmissionRules rules) {
+        this.queue = queue;
+        this.rules = rules;
+    }
+
+    /** Remembers {@code entry} if it has landed, for the pull requests that are stacked on {@code branch}. */
+    void recordFinalEntry(QueueEntry entry, @Nullable String branch) {
+        if (entry.isLanded() && branch != null) {
+            landedEntriesByBranch.put(branch, entry);
+        }
+    }
+
+    /** Returns the pending or landed change whose branch {@code pullRequest} targets, or targeted at its latest such approval. */
+    Optional<QueueEntry> findParent(PullRequest pullRequest) {
+        if (rules.targetsDefaultBranch(pullRequest)) {
+            return rules.listStackedApprovals(pullRequest).stream()
+                    .max(Comparator.comparingLong(BranchRules.Review::time))
+                    .map(BranchRules.Review::baseBranch)
+                    .flatMap(name -> streamEntries(name)
+                            .filter(entry -> entry.isLanded()
+                                    || name.equals(entry.origin().headBranch()))
+                            .findFirst());
+        }
+        PullRequest.BaseBranch base = pullRequest.base();
+        // A protected branch, such as a release branch, is a destination of its own and never part of a stack.
+        return base.isProtected()
+                ? Optional.empty()
+                : streamEntries(base.name())
+                        .filter(entry -> base.commit().equals(entry.commit())
+                                && (entry.isLanded() || rules.isBranchOf(entry, base)))
+                        .findFirst();
+    }
+
+    /** Returns the users whose approvals of {@code pullRequest} omitted only commits that {@code parent} contains. */
+    List<String> listVerifiedApprovers(PullRequest pullRequest, QueueEntry parent) {
+        return rules.listStackedApprovals(pullRequest).stream()
+                .filter(review -> verifyApproval(review, parent))
+                .map(BranchRules.Review::user)
+                .toList();
+    }
+
+    /** Returns the time after which the head of {@code pullRequest} is known to have been only fast-forwarded. */
+    long computeHistoryStart(PullRequest pullRequest) {
+        PullRequest.HeadHistory history = pullRequest.history().get();
+        Long earlierStart =
+                historyStartsBeforeRetargeting.getIfPresent(new Head(pullRequest.number(), pullRequest.headCommit()));
+        return earlierStart != null && history.rewriteTime() <= earlierStart ? earlierStart : history.startTime();
+    }
+
+    /** Like {@link AdmissionRules#tryRetarget}, but keeps what the children of {@code pullRequest} need. */
+    Optional<String> tryRetarget(PullRequest pullRequest) {
+        historyStartsBeforeRetargeting.put(
+                new Head(pullRequest.number(), pullRequest.headCommit()), computeHistoryStart(pullRequest));
+        return rules.tryRetarget(pullRequest);
+    }
+
+    private boolean verifyApproval(BranchRules.Review review, QueueEntry parent) {
+        long startTime = parent.origin().headHistoryStart();
+        if (startTime == 0 || startTime >= review.time()) {
+            return false;
+        }
+        Approval key = new Approval(review, parent.id());
+        Boolean known = verifiedApprovals.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        Optional<PullRequest.HeadHistory> history = rules.readPullRequest(
+                        parent.origin().number())
+                .filter(current -> review.baseBranch().equals(parent.origin().headBranch())
+                        || review.baseBranch().equals(current.headBranch()))
+                .filter(current -> current.headCommit().equals(parent.commit()))
+                .map(current -> current.history().get());
+        boolean verified = history.filter(
+                        times -> times.rewriteTime() < review.time() && review.time() < times.endTime())
+                .isPresent();
+        if (history.filter(times -> times.endTime() == 0).isEmpty()) {
+            verifiedApprovals.put(key, verified);
+        }
+        return verified;
+    }
+
+    /** Returns all pending entries, and then the one that landed from {@code branch}. */
+    private Stream<QueueEntry> streamEntries(String branch) {
+        return Stream.concat(
+                queue.listPendingEntries().stream(), Stream.ofNullable(landedEntriesByBranch.getIfPresent(branch)));
+    }
+
+    private static <K, V> Cache<K, V> createCache() {
+        return CacheBuilder.newBuilder().maximumSize(MAX_CACHE_SIZE).build();
+    }
+}

@@ -1,0 +1,48 @@
+package io.mergeq.codehost.gitea;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.PullRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GiteaTimelineTest {
+    private static final String PUSH = "{\"is_force_push\":false,\"commit_ids\":[\"kept\",\"dropped\"]}";
+    private static final String FORCE_PUSH = "{\"is_force_push\":true,\"commit_ids\":[\"dropped\",\"kept\"]}";
+
+    private final List<JsonNode> events = new ArrayList<>();
+
+    @Test
+    void historyCoversNoApprovalUntilTheLatestPushIsOnRecord() {
+        addEvent("pull_push", "mei", PUSH);
+        assertThat(computeHistory("dropped")).isEqualTo(new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE));
+        assertThat(computeHistory("kept").endTime()).isZero();
+        addEvent("pull_push", "mei", FORCE_PUSH);
+        assertThat(computeHistory("kept")).isEqualTo(new PullRequest.HeadHistory(2, 2, Long.MAX_VALUE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mei, 2", "bot, 0"})
+    void newBaseRestartsTheHistoryAndMayHideARewriteUnlessMergeqSetIt(String user, long expectedRewriteTime) {
+        addEvent("label", "mei", "1");
+        addEvent("change_target_branch", user, "");
+        addEvent("pull_push", user, PUSH);
+        assertThat(computeHistory("dropped"))
+                .isEqualTo(new PullRequest.HeadHistory(expectedRewriteTime, 2, Long.MAX_VALUE));
+    }
+
+    private PullRequest.HeadHistory computeHistory(String headCommit) {
+        return new GiteaTimeline(events).computeHistory(true, headCommit, "bot");
+    }
+
+    private void addEvent(String type, String user, String body) {
+        events.add(Json.MAPPER.valueToTree(
+                Map.of("id", events.size() + 1, "type", type, "user", Map.of("login", user), "body", body)));
+    }
+}

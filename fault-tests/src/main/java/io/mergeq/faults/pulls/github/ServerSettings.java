@@ -1,0 +1,33 @@
+package io.mergeq.faults.pulls.github;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The repository's settings and the server's faults that tests vary. Callers synchronize on the {@link RepositoryModel}. */
+final class ServerSettings {
+    /** The fields of the default branch's {@code BranchProtectionRule}; empty without classic protection. */
+    final Map<String, Object> classicProtection = new HashMap<>();
+
+    /** The Apps that anyone can read, by slug. All others but mergeq's own are private. */
+    final Map<String, Map<String, Object>> publicApps = new HashMap<>();
+
+    boolean deletesBranches;
+    String repositoryName = "monorepo";
+
+    /** A query for more pull requests takes longer than GitHub allows. */
+    int maxBatchSize = Integer.MAX_VALUE;
+
+    /** Whether queries get a secondary rate limit with status 200 and without a header. */
+    boolean limitsQueries;
+
+    /** Whether writes, but not reads, get a secondary rate limit. */
+    boolean limitsWrites;
+
+    int queryCount;
+
+    boolean isVisibleApp(int id) {
+        return id == RepositoryModel.APP_ID
+                || publicApps.values().stream().anyMatch(app -> Objects.equals(app.get("id"), id));
+    }
+}

@@ -1,0 +1,322 @@
+package io.mergeq.faults.pulls.github;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.mergeq.codehost.BranchRules;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHosts;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.LandingConfig;
+import io.mergeq.config.Token;
+import io.mergeq.faults.pulls.Programs;
+import io.mergeq.faults.pulls.TestHost;
+import io.mergeq.verification.cluster.CheckResult;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client against the behaviors of GitHub that the test server reproduces, without a cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class GitHubClientIT {
+    private static final CommitStatus STATUS =
+            new CommitStatus(CommitStatus.State.PENDING, "Queued", "https://queue.invalid/");
+
+    private Path directory;
+    private GitHubServer server;
+    private CodeHost client;
+    private long number;
+    private String commit;
+
+    @BeforeAll
+    void startServer(@TempDir Path temporaryDirectory) throws IOException {
+        assumeTrue(
+                System.getenv(GitHubServer.PACKAGES_VARIABLE) != null || "true".equals(System.getenv("CI")),
+                GitHubServer.PACKAGES_VARIABLE + " is not set");
+        directory = temporaryDirectory;
+        server = new GitHubServer(directory, 0);
+        createBranch("main");
+    }
+
+    @AfterAll
+    void stopServer() {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    @BeforeEach
+    void openApprovedPullRequest() {
+        server.editModel(model -> {
+            model.rulesets.clear();
+            model.settings = new ServerSettings();
+        });
+        server.protectMainline();
+        client = CodeHosts.createClient(
+                new CodeHostConfig(
+                        CodeHostConfig.Type.GITHUB,
+                        URI.create(server.getCloneUrl().replace("/" + TestHost.REPOSITORY + ".git", "")),
+                        TestHost.REPOSITORY,
+                        CodeHostConfig.DEFAULT_LABEL,
+                        URI.create("https://queue.invalid"),
+                        Token.generate(),
+                        Duration.ofHours(1),
+                        new CodeHostCredentials.App(RepositoryModel.APP_ID, directory.resolve("app.pem")),
+                        Optional.empty()),
+                new LandingConfig(
+                        LandingConfig.MergeMethod.MERGE,
+                        "Queue <queue@example.com>",
+                        Optional.empty(),
+                        Optional.empty(),
+                        "refs/mergeq/fence"));
+        String branch = "branch-" + number;
+        commit = createBranch(branch);
+        number = server.openPullRequest("mei", branch, "main", "Title");
+        server.submitReview(number, "ada", commit, true);
+        server.setLabel(number, "ada", true);
+    }
+
+    @AfterEach
+    void requireValidTraffic() {
+        assertThat(server.checkTraffic()).allMatch(check -> check.status() == CheckResult.Status.HOLDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "required_linear_history",
+                "merge_queue",
+                "required_deployments",
+                "required_signatures",
+                "commit_message_pattern",
+                "commit_author_email_pattern",
+                "committer_email_pattern",
+                "workflows",
+                "code_scanning",
+                "license_compliance_scanning",
+                "file_path_restriction",
+                "max_file_path_length",
+                "file_extension_restriction",
+                "max_file_size"
+            })
+    void ruleThatMergeqCannotApplyIsNamed(String type) {
+        addRule(Map.of("type", type));
+        assertRuleIsNamed("the rule " + type + " of ruleset 1");
+    }
+
+    @Test
+    void teamReviewIsNamed() {
+        addRule(Map.of(
+                "type",
+                "pull_request",
+                "parameters",
+                Map.of("required_reviewers", List.of(Map.of("minimum_approvals", 1)))));
+        assertRuleIsNamed("required_reviewers");
+    }
+
+    @Test
+    void forbiddenMergeMethodIsNamed() {
+        addRule(Map.of("type", "pull_request", "parameters", Map.of("allowed_merge_methods", List.of("squash"))));
+        assertRuleIsNamed("allowed_merge_methods");
+    }
+
+    @Test
+    void classicRequiredChecksAreNamed() {
+        server.editModel(model -> model.settings.classicProtection.putAll(
+                Map.of("requiresStatusChecks", true, "requiredStatusCheckContexts", List.of("ci"))));
+        assertRuleIsNamed("move them to a ruleset");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void classicReviewsNeedTheAppOnTheBypassList(boolean bypasses) {
+        server.editModel(model -> model.settings.classicProtection.putAll(Map.of(
+                "requiresApprovingReviews",
+                true,
+                "bypassPullRequestAllowances",
+                List.of(Map.of(
+                        "actor",
+                        bypasses
+                                ? Map.of("__typename", "App", "databaseId", RepositoryModel.APP_ID)
+                                : GraphQlEndpoint.FORBIDDEN)))));
+        assertThat(client.listUnsupportedRules()).hasSize(bypasses ? 0 : 1);
+    }
+
+    @Test
+    void unresolvedThreadOnASecondPageBlocks() {
+        addRule(Map.of("type", "pull_request", "parameters", Map.of("required_review_thread_resolution", true)));
+        server.setRequiredCheck(commit, true);
+        server.editModel(model -> IntStream.range(0, 100)
+                .forEach(index -> model.getPull(number).threads.add(Map.of("isResolved", true))));
+        assertThat(findUnmetRequirement()).isEmpty();
+        server.editModel(model -> model.getPull(number).threads.add(Map.of("isResolved", false)));
+        assertThat(findUnmetRequirement()).contains("a review thread is unresolved");
+    }
+
+    @Test
+    void checkOfAPrivateAppCountsOnlyIfItIsTheRequiredOne() {
+        server.editModel(model -> model.settings.publicApps.clear());
+        addCheckRun(RepositoryModel.CI_APP_ID + 1, "success");
+        assertThat(findUnmetRequirement()).contains("required check ci/lint has not started");
+        addCheckRun(RepositoryModel.CI_APP_ID, "success");
+        assertThat(findUnmetRequirement()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ci[bot], true", "other[bot], false", "ci, false"})
+    void commitStatusCountsIfTheRequiredAppSetIt(String creator, boolean expectedPassed) {
+        server.editModel(model -> {
+            model.settings.publicApps.put("other", Map.of("id", RepositoryModel.CI_APP_ID + 1));
+            model.statusesByCommit.put(
+                    commit,
+                    Map.of(
+                            "__typename",
+                            "StatusContext",
+                            "context",
+                            TestHost.REQUIRED_CHECK,
+                            "state",
+                            "SUCCESS",
+                            "isRequired",
+                            true,
+                            "creator",
+                            GitHubServer.createUser(creator)));
+        });
+        assertThat(findUnmetRequirement().isEmpty()).isEqualTo(expectedPassed);
+    }
+
+    @Test
+    void onlyTheLatestRunOfACheckCounts() {
+        addCheckRun(RepositoryModel.CI_APP_ID, "cancelled");
+        addCheckRun(RepositoryModel.CI_APP_ID, "success");
+        assertThat(findUnmetRequirement()).isEmpty();
+        addCheckRun(RepositoryModel.CI_APP_ID, "failure");
+        assertThat(findUnmetRequirement()).contains("required check ci/lint has failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"renovate[bot], true", "private[bot], true", "ada[bot], false"})
+    void appMayQueueUnlessItIsKnownToLackWritePermission(String login, boolean expectedCanWrite) {
+        server.editModel(model -> model.settings.publicApps.putAll(Map.of(
+                "renovate",
+                Map.of("permissions", Map.of("contents", "write")),
+                "ada",
+                Map.of("permissions", Map.of("contents", "read")))));
+        server.setLabel(number, login, false);
+        server.setLabel(number, login, true);
+        assertThat(readPullRequest().labelEvent().userCanWrite()).isEqualTo(expectedCanWrite);
+    }
+
+    @Test
+    void memberOfANativeStackIsRetargetedAndKeepsTheBaseOfItsApproval() {
+        createBranch("parent");
+        server.retargetPullRequest(number, "parent");
+        server.submitReview(number, "raj", commit, true);
+        server.editModel(model -> model.getPull(number).inNativeStack = true);
+        client.retargetPullRequest(number);
+        assertThat(readPullRequest().base().name()).isEqualTo("main");
+        assertThat(readPullRequest().requirements().reviews())
+                .extracting(BranchRules.Review::baseBranch)
+                .containsExactly("main", "parent");
+    }
+
+    @Test
+    void secondaryLimitWithStatus200SuspendsQueries() {
+        readPullRequest();
+        server.editModel(model -> model.settings.limitsQueries = true);
+        assertThatThrownBy(this::readPullRequest).hasMessageContaining("secondary rate limit");
+        server.editModel(model -> model.settings.queryCount = 0);
+        assertThatThrownBy(this::readPullRequest).hasMessageContaining("exhausted until");
+        server.editModel(model -> assertThat(model.settings.queryCount).isZero());
+    }
+
+    @Test
+    void refusedWriteSuspendsOnlyWrites() {
+        PullRequest pullRequest = readPullRequest();
+        server.editModel(model -> model.settings.limitsWrites = true);
+        assertThatThrownBy(() -> client.setStatus(pullRequest, STATUS)).hasMessageContaining("status 403");
+        assertThatThrownBy(() -> client.setStatus(pullRequest, STATUS)).hasMessageContaining("exhausted until");
+        assertThat(client.listSetupRequirements(Optional.empty(), List.of())).isNotEmpty();
+    }
+
+    @Test
+    void batchShrinksAfterATimeout() {
+        List<Long> numbers = List.of(number, server.openPullRequest("mei", "branch-0", "main", "Second"));
+        server.editModel(model -> model.settings.maxBatchSize = 1);
+        assertThatThrownBy(() -> client.readPullRequests(numbers)).hasMessageContaining("status 502");
+        assertThat(client.readPullRequests(numbers)).hasSize(2);
+    }
+
+    @Test
+    void renamedRepositoryIsReadAndWritten() {
+        server.editModel(model -> model.settings.repositoryName = "renamed");
+        client.setStatus(readPullRequest(), STATUS);
+        assertThat(readPullRequest().status()).isEqualTo(STATUS);
+    }
+
+    private void assertRuleIsNamed(String text) {
+        assertThat(client.listUnsupportedRules()).singleElement().asString().contains(text);
+        assertThat(client.listSetupRequirements(Optional.empty(), List.of()))
+                .filteredOn(requirement -> requirement.description().contains(text))
+                .singleElement()
+                .matches(requirement -> requirement.evaluate(true).state() == SetupRequirement.State.MISSING);
+    }
+
+    private void addRule(Map<String, Object> rule) {
+        server.editModel(model -> model.rulesets.add(
+                ((ObjectNode) model.rulesets.get(0)).deepCopy().set("rules", Json.MAPPER.valueToTree(List.of(rule)))));
+    }
+
+    private void addCheckRun(int appId, String conclusion) {
+        server.editModel(model -> model.createCheckRun(
+                appId,
+                Json.MAPPER.valueToTree(
+                        Map.of("name", TestHost.REQUIRED_CHECK, "head_sha", commit, "conclusion", conclusion))));
+    }
+
+    private PullRequest readPullRequest() {
+        return client.readPullRequests(List.of(number)).get(number);
+    }
+
+    private Optional<String> findUnmetRequirement() {
+        PullRequest.Requirements requirements = readPullRequest().requirements();
+        return requirements.evaluator().apply(requirements.reviews());
+    }
+
+    private String createBranch(String name) {
+        Path repository = Path.of(server.getPushUrl("mei"));
+        String id = Programs.runGit(
+                repository,
+                "-c",
+                "user.name=Mei",
+                "-c",
+                "user.email=mei@example.com",
+                "commit-tree",
+                "-m",
+                name,
+                Programs.runGit(repository, "mktree"));
+        Programs.runGit(repository, "update-ref", "refs/heads/" + name, id);
+        return id;
+    }
+}

@@ -1,0 +1,49 @@
+# Landing only what an approved diff showed
+
+## The problem
+
+mergeq compared an approval's commit with the head, but an approval covers the commits that its *base* lacked. A child that was approved against its parent's branch
+landed the parent's rejected commits once the parent was deleted or force-pushed, or the child was retargeted. Neither host records the base's tip at a review.
+
+## Options
+
+The observations are from Gitea 1.25.5. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| Count only approvals against the default branch | Sound, but every child would be approved after its parent has landed, so no stack is built speculatively |
+| Record the base's tip when the review's webhook arrives | Webhooks are lost and late, and unlabelled pull requests are not polled |
+| Use the commits that Gitea lists in the child's `pull_push` events | Gitea deletes these events when the base changes. They also predate a later push of the same commits to the parent |
+| Use Gitea's `merge_base` | It is recomputed after each push to the base |
+| Read the branch's history from the activity feed | Gitea has no filter by branch, so the cost grows with all activity since the approval |
+| Prove that the base's tip was an ancestor of a queued or landed commit | Chosen. The parent's timeline shows whether it was open at the approval and only fast-forwarded since. It costs one read of the parent for each stacked approval |
+
+The change stores the verified approvers and the start of its own push history, so a new leader needs no further read.
+
+## What the hosts forced
+
+- Gitea's timestamps have whole seconds, and scripts open, push and approve within one. Its event ids are ordered across issues, so they serve as the clock. GitHub has only
+  timestamps, and a tie counts against the approval.
+- Gitea deletes a pull request's push events when its base changes. In a stack of three, that would void the top's approval whenever the bottom lands first. mergeq reads the
+  history before it retargets, and keeps it in memory until the pull request is queued. After a failover in between, a new approval is needed.
+- No host records pushes to the branch of a merged pull request. An approval against that branch can never be verified, so mergeq retargets all children when the parent
+  lands. The merge button does that only when it deletes the branch.
+- Gitea records a push a moment after it has moved the head. The first version trusted the timeline at once. A test that force-pushed and labelled within that moment had its parent
+  withdrawn when the event appeared, and in one run the child never showed that its approval was void. An approval now counts only while the parent's latest recorded push ends at its head.
+  One case remains open: if Gitea loses or delays *both* the push of a commit and the force-push that drops it, until the parent has landed, nothing shows that the branch held it.
+
+## The differential test
+
+`GiteaRulesIT` applies 14 random actions to each stack of three, and compares the mainline with the diffs that it approved. `-Dmergeq.stacks.firstSeed` and
+`-Dmergeq.stacks.seedCount` select the seeds.
+
+## Other rules
+
+- **Who may queue on Gitea.** `assignees` includes teams that can only read, and `collaborators/USER/permission` said `read` for a member of a team that writes code by a
+  unit permission. A repository administrator gets 404 for a team's members. mergeq therefore uses `assignees` if no reading team exists. Otherwise it uses the reported permission,
+  or the fact that a reader can add a label only while creating a pull request. It needs team membership only if some team may label but not write code.
+- **Required workflows and team reviews on GitHub** stop the queue instead of being evaluated. A workflow rule names a repository id that the App may be unable to resolve, and no real
+  GitHub was available to confirm how such runs appear. A wrong guess would land unreviewed code.
+- **Deleting the branch.** Gitea ignores `delete_branch_after_merge` in a manual merge, so mergeq deletes the branch itself. The button keeps a branch that another open pull request uses, and
+  no request filters by head. An index follows `pulls?sort=recentupdate`, at about one request for each deletion.
+- **A pattern rule.** A new rule for `main` got a lower precedence than `{main,release/*}` and had no effect. It needs an explicit priority, and 0 means "last".
