@@ -109,6 +109,7 @@ class ArchitectureTest {
                         CORE,
                         "",
                         "java.lang",
+                        "java.lang.annotation",
                         "java.util",
                         "java.util.function",
                         "java.util.stream",

@@ -121,7 +121,7 @@ class StoredFormatTest {
         int checksumOffset = bytes.length - Integer.BYTES;
         ByteBuffer.wrap(bytes).putInt(checksumOffset, Envelope.computeChecksum(bytes, checksumOffset));
         assertThatThrownBy(() -> CommandBatchCodec.decodeEntry(bytes))
-                .hasMessage("log entry has format version 99, but this release reads only versions up to 2");
+                .hasMessage("log entry has format version 99, but this release reads only versions up to 3");
     }
 
     @Test
