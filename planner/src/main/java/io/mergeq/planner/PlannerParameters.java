@@ -30,7 +30,7 @@ package io.mergeq.planner;
  * @param arrivalWeight the weight of dependents that are expected to arrive
  * @param maxDependentCount the limit that the counts of dependents approach
  * @param earlyRefutationShare the probability that a path which does not hold is refuted before its build finishes
- * @param suspicionWeight the weight of settling whether a suspect is to blame
+ * @param suspicionWeight the weight of settling whether a suspect is unsound
  * @param conflictWeight the weight of finding a conflict of the head
  * @param probeWeight the weight of what a probe reveals about its head
  * @param probeConflictWeight the further weight of the head's conflicts in a probe
@@ -53,6 +53,8 @@ package io.mergeq.planner;
  * @param timingExponent the weight of a failed build's duration as evidence; 0 ignores it
  * @param defectSpreadShare the share of a change's other targets that its defect on one target breaks too
  * @param opaqueSpreadShare the same for failures that name no target
+ * @param similarityExponent how much likelier a conflict is between changes with similar numbers of targets
+ * @param partnerExponent how fast the probability of a conflict rises with the number of dependencies
  */
 public record PlannerParameters(
         double baseRate,
@@ -103,7 +105,9 @@ public record PlannerParameters(
         double flakyTargetShare,
         double timingExponent,
         double defectSpreadShare,
-        double opaqueSpreadShare) {
+        double opaqueSpreadShare,
+        double similarityExponent,
+        double partnerExponent) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
             /* baseRate= */ 0.25,
             /* tailRate= */ 7.4,
@@ -153,5 +157,7 @@ public record PlannerParameters(
             /* flakyTargetShare= */ 0.05,
             /* timingExponent= */ 1,
             /* defectSpreadShare= */ 0.27,
-            /* opaqueSpreadShare= */ 0.85);
+            /* opaqueSpreadShare= */ 0.85,
+            /* similarityExponent= */ 0.4,
+            /* partnerExponent= */ 0.3);
 }

@@ -30,7 +30,7 @@ final class BuildValuation {
     private final boolean isUncertain;
 
     /** The probability that none of the dependencies that are likely to land fails a build. */
-    private double baseClarity = 1;
+    private double baseConclusiveProbability = 1;
 
     // The probabilities that the builds added so far detect a defect, and a conflict.
     private double defectDetection;
@@ -53,24 +53,24 @@ final class BuildValuation {
                 relevance * costs.getInformationRate(head, finishMs + parameters.informationLookahead() * scaleMs);
 
         head.informationRate = informationRate;
-        double suspicion = parameters.suspicionWeight() * Bounds.min(head.blame, 1 - head.blame);
+        double suspicion = parameters.suspicionWeight() * Bounds.min(head.attributedRisk, 1 - head.attributedRisk);
         double defect = belief.getUntestedDefectProbability();
         this.isUncertain =
                 !head.rejectable && suspicion + defect + belief.getUntestedConflictProbability() > MIN_UNCERTAINTY;
-        this.defectUncertainty = isUncertain ? defect + suspicion * (1 - belief.getConflictBlameShare()) : 0;
+        this.defectUncertainty = isUncertain ? defect + suspicion * (1 - belief.getConflictShare()) : 0;
         this.conflictUncertainty = isUncertain
                 ? parameters.conflictWeight()
-                        * (belief.getUntestedConflictProbability() + suspicion * belief.getConflictBlameShare())
+                        * (belief.getUntestedConflictProbability() + suspicion * belief.getConflictShare())
                 : 0;
         this.soundProbability = belief.getSoundProbability();
         this.flakeProbability = belief.getFlakeProbability();
 
         this.confirmationNeed = parameters.confirmationWeight()
                 * (defect + belief.getUntestedConflictProbability())
-                / (1.01 - head.blame);
+                / (1.01 - head.attributedRisk);
         if (isUncertain) {
             for (Head dependency : dependencies) {
-                baseClarity *= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
+                baseConclusiveProbability *= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
             }
         }
     }
@@ -78,18 +78,18 @@ final class BuildValuation {
     /** Creates a path that omits {@code excluded}, of a head that has the {@code unlikely} dependencies. */
     CandidatePath createPath(List<Head> excluded, List<Head> unlikely, long key, double score) {
         double probability = Math.exp(score);
-        double clarity = baseClarity;
+        double conclusiveProbability = baseConclusiveProbability;
         if (isUncertain) {
             for (Head dependency : excluded) {
-                clarity /= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
+                conclusiveProbability /= dependency.isLikelyToLand() ? 1 - head.estimateExposure(dependency) : 1;
             }
             for (Head dependency : unlikely) {
-                clarity *=
+                conclusiveProbability *=
                         PathDistribution.isExcluded(excluded, dependency) ? 1 : 1 - head.estimateExposure(dependency);
             }
         }
         double refutation = parameters.earlyRefutationShare() * (1 - probability);
-        return new CandidatePath(excluded, key, probability, Bounds.min(1, clarity) * Bounds.max(0, 1 - refutation));
+        return new CandidatePath(excluded, key, probability, Bounds.min(1, conclusiveProbability) * Bounds.max(0, 1 - refutation));
     }
 
     /** Returns the value of one more build of {@code path}. */
@@ -98,23 +98,23 @@ final class BuildValuation {
 
         double throughputRate = maxThroughputRate * Math.pow(decidingProbability, parameters.throughputExponent());
         return (decidingProbability * (decisionRate + throughputRate)
-                        + getRevealedProbability(path.clarity, 1) * informationRate)
+                        + getRevealedProbability(path.conclusiveProbability, 1) * informationRate)
                 / (1 - decidingProbability + parameters.minWasteShare());
     }
 
     double getProbeValue(ProbeDesign probe) {
         double revealed =
-                getRevealedProbability(probe.clarity(), parameters.probeConflictWeight() * probe.conflictCoverage());
+                getRevealedProbability(probe.conclusiveProbability(), parameters.probeConflictWeight() * probe.conflictCoverage());
         return parameters.probeWeight() * revealed * informationRate
-                + parameters.poolWeight() * probe.pooledValue() * probe.clarity() * head.getLandProbability();
+                + parameters.poolWeight() * probe.pooledValue() * probe.conclusiveProbability() * head.getLandProbability();
     }
 
     /** Records a build that exercises {@code conflictCoverage} of the head's conflicts. */
-    void addBuild(double clarity, double conflictCoverage) {
+    void addBuild(double conclusiveProbability, double conflictCoverage) {
         // The same dependencies tend to fail every build of a head, so only a clearer build adds detection.
-        defectDetection = Bounds.max(defectDetection, clarity);
-        conflictDetection = Bounds.max(conflictDetection, clarity * conflictCoverage);
-        expectedResultCount += clarity;
+        defectDetection = Bounds.max(defectDetection, conclusiveProbability);
+        conflictDetection = Bounds.max(conflictDetection, conclusiveProbability * conflictCoverage);
+        expectedResultCount += conclusiveProbability;
         head.conflictDetection = conflictDetection;
     }
 
@@ -142,8 +142,8 @@ final class BuildValuation {
     }
 
     /** Returns the probability that only a further build would correct the dependents' guess about this head. */
-    private double getRevealedProbability(double clarity, double conflictCoverage) {
-        return defectUncertainty * Bounds.max(0, clarity - defectDetection)
-                + conflictUncertainty * Bounds.max(0, clarity * conflictCoverage - conflictDetection);
+    private double getRevealedProbability(double conclusiveProbability, double conflictCoverage) {
+        return defectUncertainty * Bounds.max(0, conclusiveProbability - defectDetection)
+                + conflictUncertainty * Bounds.max(0, conclusiveProbability * conflictCoverage - conflictDetection);
     }
 }

@@ -13,7 +13,7 @@ final class CandidatePath {
     final double probability;
 
     /** The probability that a build of this path finishes and is not failed by a dependency. */
-    final double clarity;
+    final double conclusiveProbability;
 
     /** The number of further passes after which the head lands if this path holds. */
     int missingPassCount;
@@ -21,7 +21,7 @@ final class CandidatePath {
     /** Whether a finished build fails the head if this path holds, unless new evidence clears the head. */
     boolean failed;
 
-    /** Whether a build of this path is on a worker that has fallen silent. */
+    /** Whether a build of this path is on a worker that has stopped responding. */
     boolean interrupted;
 
     boolean hasSpeculativeBuild;
@@ -32,11 +32,11 @@ final class CandidatePath {
     /** The value of one more build of this path can no longer exceed this. */
     double valueBound = Double.POSITIVE_INFINITY;
 
-    CandidatePath(List<Head> excluded, long key, double probability, double clarity) {
+    CandidatePath(List<Head> excluded, long key, double probability, double conclusiveProbability) {
         this.excluded = excluded;
         this.key = key;
         this.probability = probability;
-        this.clarity = clarity;
+        this.conclusiveProbability = conclusiveProbability;
     }
 
     boolean isDecided() {

@@ -33,7 +33,7 @@ final class CandidateStream {
     private static final int MAX_PROBE_COUNT = 4;
 
     /** A less clear build is not expected to settle the outcome of its head. */
-    private static final double MIN_INFORMATIVE_CLARITY = 0.4;
+    private static final double MIN_CONCLUSIVE_PROBABILITY = 0.4;
 
     private final Head head;
     private final PlanningContext context;
@@ -101,7 +101,7 @@ final class CandidateStream {
             List<Head> included =
                     design.drawDependencies(head, context.graph().listDependencies(head), context.parameters());
             command = Command.FundBuild.createProbe(head.id, Head.getIds(included));
-            addBuild(design.clarity(), design.conflictCoverage(), nowMs + head.durationMs);
+            addBuild(design.conclusiveProbability(), design.conflictCoverage(), nowMs + head.durationMs);
             head.probeDesign = design;
             probe = null;
         } else {
@@ -158,7 +158,7 @@ final class CandidateStream {
         ProbeDesign design = tracked.isProbe() ? head.probeDesign : null;
         if (design != null) {
             value = getProbeValue(design);
-            addBuild(design.clarity(), design.conflictCoverage(), nowMs + remainingMs);
+            addBuild(design.conclusiveProbability(), design.conflictCoverage(), nowMs + remainingMs);
         } else {
             CandidatePath path = getPath(tracked.getExcluded());
             value = getPathValue(path);
@@ -183,12 +183,12 @@ final class CandidateStream {
         path.runningCount++;
         path.hasSpeculativeBuild |= kind == BuildKind.SPECULATIVE;
         path.earliestFinishMs = Bounds.min(path.earliestFinishMs, finishMs);
-        addBuild(path.clarity, 1, finishMs);
+        addBuild(path.conclusiveProbability, 1, finishMs);
     }
 
-    private void addBuild(double clarity, double conflictCoverage, double finishMs) {
-        valuation.addBuild(clarity, conflictCoverage);
-        if (clarity > MIN_INFORMATIVE_CLARITY) {
+    private void addBuild(double conclusiveProbability, double conflictCoverage, double finishMs) {
+        valuation.addBuild(conclusiveProbability, conflictCoverage);
+        if (conclusiveProbability > MIN_CONCLUSIVE_PROBABILITY) {
             head.nextResultAtMs = Bounds.min(head.nextResultAtMs, finishMs);
         }
     }

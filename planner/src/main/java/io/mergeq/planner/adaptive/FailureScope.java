@@ -18,8 +18,8 @@ final class FailureScope {
     private final Set<Long> decidedPathKeys = new HashSet<>();
 
     private FailureScope(Head head, Head[] dependencies) {
-        String blamedTarget = head.belief.findBlamedTarget();
-        this.target = blamedTarget != null && head.change.getSpec().listsTarget(blamedTarget) ? blamedTarget : null;
+        String failingTarget = head.belief.findFailingTarget();
+        this.target = failingTarget != null && head.change.getSpec().listsTarget(failingTarget) ? failingTarget : null;
         for (TrackedBuild tracked : head.builds) {
             BuildRecord build = tracked.build.getRecord();
             boolean decides = target == null

@@ -102,7 +102,7 @@ final class Head {
     double nextResultAtMs = Double.POSITIVE_INFINITY;
 
     // Copies of the belief's probabilities, so that the evaluation of a dependent reads one object.
-    double blame;
+    double attributedRisk;
     double defectRisk;
     double conflictRisk;
 
@@ -164,18 +164,18 @@ final class Head {
     /** Returns the probability that {@code dependency} fails a build of this head that includes it, or is withdrawn. */
     double estimateExposure(Head dependency) {
         double fraction = estimateSharedFraction(dependency);
-        double blamedFraction = fraction;
-        String target = dependency.blame > 0.01 ? dependency.belief.findBlamedTarget() : null;
+        double failingFraction = fraction;
+        String target = dependency.attributedRisk > 0.01 ? dependency.belief.findFailingTarget() : null;
         if (target != null) {
-            blamedFraction = change.getSpec().affectsTarget(target) ? 1 : 0;
+            failingFraction = change.getSpec().affectsTarget(target) ? 1 : 0;
         }
         double exposure =
-                (dependency.defectRisk + dependency.conflictRisk) * fraction + dependency.blame * blamedFraction;
+                (dependency.defectRisk + dependency.conflictRisk) * fraction + dependency.attributedRisk * failingFraction;
         return Bounds.min(0.99, dependency.cancelProbability + exposure);
     }
 
     void updateUncoveredRisk(PlannerParameters parameters) {
-        double risk = conflictRisk + parameters.suspicionWeight() * Bounds.min(blame, 1 - blame) / 2;
+        double risk = conflictRisk + parameters.suspicionWeight() * Bounds.min(attributedRisk, 1 - attributedRisk) / 2;
         uncoveredConflictRisk = risk * (1 - conflictDetection) * Math.exp(-poolCoverage / parameters.poolSaturation());
     }
 
@@ -214,10 +214,10 @@ final class Head {
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
     boolean publishProbability() {
         belief.setParentLandProbability(parent == null ? 1 : parent.landProbability);
-        blame = belief.getBlameProbability();
+        attributedRisk = belief.getAttributedRisk();
         defectRisk = belief.getUntestedDefectProbability() * untestedRiskFactor;
         conflictRisk = belief.getUntestedConflictProbability() * conflictRiskFactor;
-        double sound = 1 - blame - defectRisk - conflictRisk;
+        double sound = 1 - attributedRisk - defectRisk - conflictRisk;
         double own = Bounds.clamp(sound * (1 - cancelProbability), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
         double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1

@@ -95,10 +95,10 @@ final class HeadEvaluator {
     }
 
     void removeHead(Head head, boolean landed) {
-        double surprise = Math.abs((landed ? 1 : 0) - head.getLandProbability());
+        double predictionError = Math.abs((landed ? 1 : 0) - head.getLandProbability());
         for (Head dependent : graph.listDependents(head)) {
             dependent.landedDependencyCount += landed ? 1 : 0;
-            schedule.addDrift(dependent, surprise);
+            schedule.addDrift(dependent, predictionError);
             verdicts.scheduleCheck(dependent);
         }
         workCount += head.dependencyCount + head.dependentCount;

@@ -136,13 +136,13 @@ final class PathDistribution {
         Map<@Nullable FailureGroup, List<Head>> suspectsByGroup = new LinkedHashMap<>();
         for (Head suspect : suspects) {
             suspectsByGroup
-                    .computeIfAbsent(suspect.belief.findBlamingGroup(), unused -> new ArrayList<>())
+                    .computeIfAbsent(suspect.belief.findMainGroup(), unused -> new ArrayList<>())
                     .add(suspect);
         }
         suspectsByGroup.forEach((group, members) -> {
             long sampleMask = -1;
             for (Head ancestor = head.parent; ancestor != null; ancestor = ancestor.parent) {
-                sampleMask &= ancestor.belief.findBlamingGroup() == group ? ~ancestor.belief.getBlamedSamples() : -1;
+                sampleMask &= ancestor.belief.findMainGroup() == group ? ~ancestor.belief.getUnsoundSamples() : -1;
             }
             if (sampleMask == 0
                     || members.size() > SuspectOutcomes.MAX_SUSPECT_COUNT

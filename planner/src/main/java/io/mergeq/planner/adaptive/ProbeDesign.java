@@ -13,16 +13,16 @@ import java.util.SplittableRandom;
  * probes of many heads together then form a group test, which locates several conflicts in one round.
  *
  * @param inclusionProbability the probability with which the probe includes each eligible dependency
- * @param clarity the probability that no included dependency fails the probe
+ * @param conclusiveProbability the probability that no included dependency fails the probe
  * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
  * @param pooledValue the expected information rate of the conflicts among the included dependencies that no running
  *     build will locate
  */
-record ProbeDesign(double inclusionProbability, double clarity, double conflictCoverage, double pooledValue) {
+record ProbeDesign(double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
 
-    /** A head with more blame needs a clear result of its own, like one that has had no probe. */
-    private static final double MAX_UNSUSPECTED_BLAME = 0.1;
+    /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
+    private static final double MAX_UNSUSPECTED_RISK = 0.1;
 
     /** The share of a stack parent's risk of not landing that is expected to affect one probe. */
     private static final double PARENT_RISK_SHARE = 0.1;
@@ -41,7 +41,7 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
                 uncoveredRisk += dependency.uncoveredConflictRisk
                         * head.estimateSharedFraction(dependency)
                         * dependency.informationRate;
-                pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.blame;
+                pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.attributedRisk;
             } else {
                 ineligibleCount += dependency.getLandProbability();
             }
@@ -49,7 +49,7 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
         if (eligibleCount == 0) {
             return ALONE;
         }
-        boolean needsOwnResult = head.finishedProbeCount == 0 || head.blame > MAX_UNSUSPECTED_BLAME;
+        boolean needsOwnResult = head.finishedProbeCount == 0 || head.attributedRisk > MAX_UNSUSPECTED_RISK;
         double maxRisk = needsOwnResult ? parameters.maxFirstProbeRisk() : parameters.maxProbeRisk();
         // The solution of share * singleRisk + share^2 * pairRisk = maxRisk.
         double root = Math.sqrt(singleRisk * singleRisk + 4 * pairRisk * maxRisk);
@@ -83,8 +83,8 @@ record ProbeDesign(double inclusionProbability, double clarity, double conflictC
     /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */
     private static double getSingleRisk(Head head, Head dependency) {
         double risk = dependency.defectRisk * head.estimateSharedFraction(dependency) + dependency.cancelProbability;
-        if (dependency.blame > 0) {
-            risk += dependency.blame * (1 - dependency.belief.getConflictBlameShare());
+        if (dependency.attributedRisk > 0) {
+            risk += dependency.attributedRisk * (1 - dependency.belief.getConflictShare());
         }
         return dependency.parent == null
                 ? risk

@@ -138,7 +138,7 @@ final class QueueTracker implements QueueObserver {
         } else if (outcome.isLanded() || head.rejectable) {
             priors.learnIntermittence(head.belief.getIntermittentProbability());
             if (head.dependencyCount + head.landedDependencyCount > 0) {
-                priors.learnConflict(outcome.isLanded() ? 0 : head.belief.getConflictBlameShare());
+                priors.learnConflict(outcome.isLanded() ? 0 : head.belief.getConflictShare());
             }
         }
         if (outcome != null && outcome.verdict() instanceof Verdict.Landed landed) {

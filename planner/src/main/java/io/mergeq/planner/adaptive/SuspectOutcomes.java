@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The joint outcomes of the dependencies that are suspects for the same failures. If exactly one of three is to blame,
+ * The joint outcomes of the dependencies that are suspects for the same failures. If exactly one of three is to attributedRisk,
  * independent probabilities would rank first the path on which all three land, which is known to fail.
  */
 final class SuspectOutcomes implements OutcomeStream<Head> {
@@ -15,13 +15,13 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
     private static final double MIN_UNCERTAINTY = 0.02;
     private static final double MIN_OTHER_RISK = 0.002;
 
-    /** Bit i of {@code blamedMask} is set if suspect i is to blame. */
-    private record Outcome(long blamedMask, double probability) {}
+    /** Bit i of {@code unsoundMask} is set if suspect i is unsound. */
+    private record Outcome(long unsoundMask, double probability) {}
 
     private final List<Head> suspects;
     private final List<Outcome> outcomes = new ArrayList<>();
 
-    /** For each suspect, the probability that it does not land although it is not to blame. */
+    /** For each suspect, the probability that it does not land although it is not the cause. */
     private final double[] otherRisks;
 
     /** Creates the outcomes of {@code suspects} from those of their group's samples that {@code sampleMask} selects. */
@@ -31,9 +31,9 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
         long[] samples = new long[suspects.size()];
         for (int index = 0; index < samples.length; index++) {
             Head suspect = suspects.get(index);
-            samples[index] = suspect.belief.getBlamedSamples();
+            samples[index] = suspect.belief.getUnsoundSamples();
             double otherRisk =
-                    (suspect.defectRisk + suspect.conflictRisk) / (1 - suspect.blame) + suspect.cancelProbability;
+                    (suspect.defectRisk + suspect.conflictRisk) / (1 - suspect.attributedRisk) + suspect.cancelProbability;
             if (suspect.parent != null && head.findParentAmongDependencies(suspect) == null) {
                 otherRisk += 1 - suspect.parent.getLandProbability();
             }
@@ -41,21 +41,21 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
         }
         for (long remaining = sampleMask; remaining != 0; ) {
             int sample = Long.numberOfTrailingZeros(remaining);
-            long blamedMask = 0;
+            long unsoundMask = 0;
             long equalSamples = remaining;
             for (int index = 0; index < samples.length; index++) {
-                long isBlamed = samples[index] >>> sample & 1;
-                blamedMask |= isBlamed << index;
-                equalSamples &= isBlamed == 1 ? samples[index] : ~samples[index];
+                long isUnsound = samples[index] >>> sample & 1;
+                unsoundMask |= isUnsound << index;
+                equalSamples &= isUnsound == 1 ? samples[index] : ~samples[index];
             }
-            outcomes.add(new Outcome(blamedMask, (double) Long.bitCount(equalSamples) / Long.bitCount(sampleMask)));
+            outcomes.add(new Outcome(unsoundMask, (double) Long.bitCount(equalSamples) / Long.bitCount(sampleMask)));
             remaining &= ~equalSamples;
         }
         outcomes.sort((left, right) -> Double.compare(right.probability(), left.probability()));
     }
 
     static boolean isSuspect(Head dependency) {
-        return dependency.blame > MIN_UNCERTAINTY && dependency.blame < 1 - MIN_UNCERTAINTY;
+        return dependency.attributedRisk > MIN_UNCERTAINTY && dependency.attributedRisk < 1 - MIN_UNCERTAINTY;
     }
 
     boolean hasSuspect(Head dependency) {
@@ -78,9 +78,9 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
         }
         double sum = 1e-9;
         for (Outcome outcome : outcomes) {
-            if ((outcome.blamedMask() & includedMask) == 0) {
+            if ((outcome.unsoundMask() & includedMask) == 0) {
                 double probability = outcome.probability();
-                for (long mask = failingMask & ~outcome.blamedMask(); mask != 0; mask &= mask - 1) {
+                for (long mask = failingMask & ~outcome.unsoundMask(); mask != 0; mask &= mask - 1) {
                     probability *= otherRisks[Long.numberOfTrailingZeros(mask)];
                 }
                 sum += probability;
@@ -96,7 +96,7 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
 
     @Override
     public void forEachExcluded(int rank, Consumer<? super Head> consumer) {
-        for (long mask = outcomes.get(rank).blamedMask(); mask != 0; mask &= mask - 1) {
+        for (long mask = outcomes.get(rank).unsoundMask(); mask != 0; mask &= mask - 1) {
             consumer.accept(suspects.get(Long.numberOfTrailingZeros(mask)));
         }
     }

@@ -40,14 +40,14 @@ final class VerdictAdvisor {
     /** Returns whether the evidence suffices to fail {@code head}, once a failed build's assumptions hold. */
     boolean isRejectable(Head head, long nowMs) {
         PlannerParameters parameters = context.parameters();
-        return 1 - head.belief.getBlameProbability()
+        return 1 - head.belief.getAttributedRisk()
                 <= (context.costs().isLate(head, nowMs)
                         ? parameters.maxLateFalseRejectionProbability()
                         : parameters.maxFalseRejectionProbability());
     }
 
     void scheduleCheck(Head head) {
-        if (head.blame > MIN_INTERMITTENT_PROBABILITY || head.change.getRequiredPassCount() > 1) {
+        if (head.attributedRisk > MIN_INTERMITTENT_PROBABILITY || head.change.getRequiredPassCount() > 1) {
             headsToCheck.add(head);
         }
     }
@@ -107,7 +107,7 @@ final class VerdictAdvisor {
                     : MAX_CONFIRMING_PASSES;
             return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
         }
-        double odds = probability / (1 - head.blame);
+        double odds = probability / (1 - head.attributedRisk);
         if (odds <= context.parameters().maxIntermittentOdds()) {
             return 1;
         }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that one build contains. Its size is that of the list from which it is created. */
 public final class BuildTree {
+    static final BuildId NO_BUILD = new BuildId(0);
+
     final ChangeBelief head;
     final BuildId buildId;
     final boolean isProbe;
@@ -17,10 +19,10 @@ public final class BuildTree {
 
     /** The change that most probably failed the build, if one stands out. */
     @Nullable
-    ChangeBelief culprit;
+    ChangeBelief likelyCause;
 
     private final long mainlineLength;
-    private final LongArrayList listedRanks;
+    private final LongArrayList listedRanks = new LongArrayList(0);
 
     /** The changes that entered the model after this many others are not in the tree. */
     private long knownChangeCount;
@@ -31,14 +33,22 @@ public final class BuildTree {
      * @param listedDependencies in queue order, the dependencies that a probe includes, or that any other build omits
      */
     public BuildTree(BuildSpec build, ChangeBelief head, List<ChangeBelief> listedDependencies) {
-        this.head = head;
-        this.buildId = build.id();
-        this.isProbe = build.kind() == BuildKind.PROBE;
-        this.fundedAtMs = build.fundedAtMs();
-        this.mainlineLength = build.mainlineLength();
-        this.knownChangeCount = head.ordinal + 1;
-        this.listedRanks = new LongArrayList(listedDependencies.size());
+        this(head, build.id(), build.kind() == BuildKind.PROBE, build.fundedAtMs(), build.mainlineLength());
         listedDependencies.forEach(dependency -> listedRanks.add(dependency.getRank()));
+    }
+
+    private BuildTree(ChangeBelief head, BuildId buildId, boolean isProbe, long fundedAtMs, long mainlineLength) {
+        this.head = head;
+        this.buildId = buildId;
+        this.isProbe = isProbe;
+        this.fundedAtMs = fundedAtMs;
+        this.mainlineLength = mainlineLength;
+        this.knownChangeCount = head.ordinal + 1;
+    }
+
+    /** Returns a tree of {@code head} alone, which stands for its builds before a hold. */
+    static BuildTree ofRetainedEvidence(ChangeBelief head, long nowMs) {
+        return new BuildTree(head, NO_BUILD, /* isProbe= */ true, nowMs, 0);
     }
 
     /** Adds a dependency that has entered the model after the head, because it was moved. */

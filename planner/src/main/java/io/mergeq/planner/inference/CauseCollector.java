@@ -1,4 +1,5 @@
 package io.mergeq.planner.inference;
+import java.util.Comparator;
 
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
@@ -8,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the causes that could explain a failure of one group, and that no passed build has ruled out. */
 final class CauseCollector {
-    /** Of the conflicts of one change that explain different failures, only this many are kept. */
-    private static final int MAX_CONFLICTS_PER_CHANGE = 6;
+    /** Of the conflicts of one change that explain different failures, only this many are kept, and as many prerequisites. */
+    private static final int MAX_CAUSES_PER_KIND = 8;
 
-    /** When conflicts are compared, each explained failure multiplies the odds by 2 to this power. */
+    /** When causes are compared, each explained failure multiplies the odds by 2 to this power. */
     private static final int BITS_PER_FAILURE = 5;
 
     /** Keeps the odds of an intermittent defect in the range of a double. */
@@ -20,19 +21,16 @@ final class CauseCollector {
     private final FailureGroup group;
     private final FailurePriors priors;
     private final double spreadShare;
-    private final List<Cause> causes = new ArrayList<>();
     private final List<Suspicion> suspicions = new ArrayList<>();
     private final List<ChangeBelief> visitedChanges = new ArrayList<>();
-    private long probeMask;
 
-    /** The failures that, by the previous solution, no change other than the current one explains. */
+    /** The failures that, by the previous solution, no change other than the current one explains; -1 until needed. */
     private long openMask;
 
     private long workCount;
 
     /** What is known about one change while causes are collected. */
     static final class Visit {
-        private final List<Cause> causes = new ArrayList<>(4);
         private long failureMask;
         private @Nullable Suspicion suspicion;
     }
@@ -41,23 +39,18 @@ final class CauseCollector {
         this.group = group;
         this.priors = priors;
         this.spreadShare = group.target == null ? parameters.opaqueSpreadShare() : parameters.defectSpreadShare();
+    }
+
+    /** Returns the changes that have a cause, in queue order. */
+    List<Suspicion> collectSuspicions() {
         List<TargetState> targets = markTargets();
         group.discardedEntries.removeIf(entry -> !addCauses(entry));
         for (TargetState target : targets) {
             target.entries.forEach(this::addCauses);
             target.failureMask = 0;
         }
-        for (ChangeBelief change : visitedChanges) {
-            causes.addAll(getVisit(change).causes);
-            change.visit = null;
-        }
-    }
-
-    List<Cause> getCauses() {
-        return causes;
-    }
-
-    List<Suspicion> getSuspicions() {
+        visitedChanges.forEach(change -> change.visit = null);
+        suspicions.sort(Comparator.comparingLong(suspicion -> suspicion.change.getRank()));
         return suspicions;
     }
 
@@ -69,7 +62,6 @@ final class CauseCollector {
         List<TargetState> targets = new ArrayList<>();
         for (int index = 0; index < group.failures.size(); index++) {
             FailureGroup.Failure failure = group.failures.get(index);
-            probeMask |= failure.tree().isProbe ? 1L << index : 0;
             workCount += failure.targets().size();
             for (TargetState target : failure.targets()) {
                 if (target.failureMask == 0) {
@@ -89,28 +81,23 @@ final class CauseCollector {
             return false;
         }
         workCount += 1 + entry.untestedPartners.length;
-        double targetShare = 1.0 / change.targetCount;
+        openMask = -1;
         if (entry.passCount == 0) {
-            addCause(change, Cause.Kind.DEFECT, mask, change.defectPrior * targetShare, 1);
-        }
-        if (entry.mayHavePrerequisite) {
-            double odds = priors.getPrerequisiteProbability() * targetShare;
-            addCause(change, Cause.Kind.PREREQUISITE, mask & probeMask, odds, priors.getMeanDefectProbability());
+            addCause(change, Cause.Kind.DEFECT, mask, entry.getDefectOdds(), 1);
         }
         double missProbability = Math.scalb(1.0, -Math.min(MAX_COUNTED_PASSES, entry.passCount));
-        addCause(change, Cause.Kind.INTERMITTENT, mask, change.intermittentPrior * targetShare * missProbability, 1);
+        addCause(change, Cause.Kind.INTERMITTENT, mask, entry.getIntermittentOdds() * missProbability, 1);
         addConflicts(entry, mask);
+        addPrerequisites(entry, mask);
         return true;
     }
 
     /** Adds one cause for each run of consecutive partners that the same failed builds contain. */
     private void addConflicts(TargetEntry entry, long ownMask) {
-        openMask = entry.untestedPartners.length > MAX_CONFLICTS_PER_CHANGE ? group.findOpenFailures(entry.change) : 0;
         long runMask = 0;
         double odds = 0;
         double harmfulOdds = 0;
         for (ChangeBelief partner : entry.untestedPartners) {
-
             long mask = ownMask & getVisit(partner).failureMask;
             if (mask != runMask) {
                 addCause(entry.change, Cause.Kind.CONFLICT, runMask, odds, harmfulOdds / odds);
@@ -125,46 +112,62 @@ final class CauseCollector {
         addCause(entry.change, Cause.Kind.CONFLICT, runMask, odds, harmfulOdds / odds);
     }
 
+    private void addPrerequisites(TargetEntry entry, long ownMask) {
+        workCount += entry.prerequisites.applyPasses();
+        double rate = priors.getPrerequisiteProbability();
+        entry.prerequisites.forEachCandidate((partner, share) -> addCause(
+                entry.change,
+                Cause.Kind.PREREQUISITE,
+                ownMask & ~getVisit(partner).failureMask,
+                rate * share,
+                1 - partner.getPresenceProbability()));
+    }
+
     private void addCause(ChangeBelief change, Cause.Kind kind, long mask, double odds, double harmProbability) {
-        Cause cause = mask == 0 ? null : findOrCreateCause(change, kind, mask, odds);
+        if (mask == 0) {
+            return;
+        }
+        Visit visit = getVisit(change);
+        if (visit.suspicion == null) {
+            visit.suspicion = new Suspicion(change, group, change.computePriorFactor(group, spreadShare));
+            suspicions.add(visit.suspicion);
+        }
+        double raisedOdds = odds * visit.suspicion.priorFactor;
+        Cause cause = findOrCreateCause(visit.suspicion, kind, mask, raisedOdds);
         if (cause != null) {
-            cause.odds += odds;
-            cause.harmfulOdds += odds * harmProbability;
+            cause.odds += raisedOdds;
+            cause.harmfulOdds += raisedOdds * harmProbability;
         }
     }
 
-    /** Returns null for a conflict that is weaker than all that are kept. */
-    private @Nullable Cause findOrCreateCause(ChangeBelief change, Cause.Kind kind, long mask, double odds) {
-        Visit visit = getVisit(change);
+    /** Returns null for a cause that is weaker than all of its kind that are kept. */
+    private @Nullable Cause findOrCreateCause(Suspicion suspicion, Cause.Kind kind, long mask, double odds) {
+        List<Cause> causes = suspicion.causes;
         int sameKindCount = 0;
-        for (int index = 0; index < visit.causes.size(); index++) {
-            Cause known = visit.causes.get(index);
+        for (int index = 0; index < causes.size(); index++) {
+            Cause known = causes.get(index);
             if (known.kind == kind && known.failureMask == mask) {
                 return known;
             }
             sameKindCount += known.kind == kind ? 1 : 0;
         }
-        if (kind == Cause.Kind.CONFLICT
-                && sameKindCount == MAX_CONFLICTS_PER_CHANGE
-                && !removeWeakestConflict(visit.causes, computeStrength(mask, odds))) {
-            return null;
+        if (sameKindCount == MAX_CAUSES_PER_KIND) {
+            openMask = openMask == -1 ? group.findOpenFailures(suspicion.change) : openMask;
+            if (!removeWeakestCause(causes, kind, computeStrength(mask, odds))) {
+                return null;
+            }
         }
-        if (visit.suspicion == null) {
-            visit.suspicion = new Suspicion(change, group, change.computePriorFactor(group, spreadShare));
-            suspicions.add(visit.suspicion);
-        }
-        Cause cause = new Cause(visit.suspicion, kind, mask);
-        visit.causes.add(cause);
+        Cause cause = new Cause(kind, mask);
+        causes.add(cause);
         return cause;
     }
 
-    /** Removes the weakest conflict if its strength is below {@code maxStrength}, and returns whether it did. */
-    private boolean removeWeakestConflict(List<Cause> causes, double maxStrength) {
+    /** Removes the weakest cause of {@code kind} if its strength is below {@code maxStrength}, and returns whether it did. */
+    private boolean removeWeakestCause(List<Cause> causes, Cause.Kind kind, double maxStrength) {
         Cause weakest = null;
         double weakestStrength = maxStrength;
         for (Cause cause : causes) {
-            double strength =
-                    cause.kind == Cause.Kind.CONFLICT ? computeStrength(cause.failureMask, cause.odds) : maxStrength;
+            double strength = cause.kind == kind ? computeStrength(cause.failureMask, cause.odds) : maxStrength;
             if (strength < weakestStrength) {
                 weakest = cause;
                 weakestStrength = strength;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the builds so far say about one change. */
 public final class ChangeBelief {
-    /** The blame must move this far before the other groups that suspect the change are solved again. */
+    /** The attributed risk must move this far before the other groups that suspect the change are solved again. */
     private static final double PROPAGATION_THRESHOLD = 0.1;
 
     /** Two changes with up to about this many targets are expected to share only one. */
@@ -22,6 +22,7 @@ public final class ChangeBelief {
     /** The number of changes that entered the model earlier. */
     final long ordinal;
 
+    final long acceptedAtMs;
     final List<TargetEntry> entries;
     final List<Suspicion> suspicions = new ArrayList<>(0);
 
@@ -45,6 +46,10 @@ public final class ChangeBelief {
     /** For a discarded change, the last build that can contain it. */
     long lastBuildId = Long.MAX_VALUE;
 
+    /** The evidence from before the change was held, if it was. */
+    @Nullable
+    RetainedEvidence retainedEvidence;
+
     CauseCollector.@Nullable Visit visit;
 
     /** Temporary storage of {@link OutcomeModel}. */
@@ -54,22 +59,27 @@ public final class ChangeBelief {
 
     private final long rank;
     private final Collection<ChangeBelief> staleBeliefs;
-    private double pairWeight;
+
+    // The weight of a pair is the product of these factors of its narrower and its wider change.
+    private double narrowFactor = 1;
+    private double wideFactor = 1;
+
     private double initialPairWeight = 1;
     private double conflictOddsPerWeight;
     private @Nullable Suspicion mainSuspicion;
-    private double blameProbability;
-    private double propagatedBlame;
+    private double attributedRisk;
+    private double propagatedRisk;
     private double parentLandProbability = 1;
     private long cachedBuildId = -1;
     private boolean inCachedTree;
     private boolean stale;
     private boolean removed;
 
-    ChangeBelief(ChangeSpec spec, long rank, long ordinal, Collection<ChangeBelief> staleBeliefs) {
+    ChangeBelief(ChangeSpec spec, long rank, long ordinal, long acceptedAtMs, Collection<ChangeBelief> staleBeliefs) {
         this.spec = spec;
         this.rank = rank;
         this.ordinal = ordinal;
+        this.acceptedAtMs = acceptedAtMs;
         this.entries = new ArrayList<>(spec.targets().size());
         this.staleBeliefs = staleBeliefs;
     }
@@ -89,7 +99,7 @@ public final class ChangeBelief {
 
     /** Returns the probability that nothing but flakes fails a build of this change whose assumptions hold. */
     public double getSoundProbability() {
-        return 1 - blameProbability - getUntestedDefectProbability() - getUntestedConflictProbability();
+        return 1 - attributedRisk - getUntestedDefectProbability() - getUntestedConflictProbability();
     }
 
     /** Sets the probability that the stack parent lands, without which no conflict with this change is harmful. */
@@ -102,32 +112,32 @@ public final class ChangeBelief {
         if (removed) {
             return isLanded() ? 1 : 0;
         }
-        return (1 - blameProbability) * parentLandProbability;
+        return (1 - attributedRisk) * parentLandProbability;
     }
 
     /** Returns the probability that this change is unsound in a way that has already failed a build. */
-    public double getBlameProbability() {
-        return blameProbability;
+    public double getAttributedRisk() {
+        return attributedRisk;
     }
 
-    /** Returns the share of {@link #getBlameProbability} that is due to conflicts with dependencies. */
-    public double getConflictBlameShare() {
+    /** Returns the share of {@link #getAttributedRisk} that is due to conflicts with dependencies. */
+    public double getConflictShare() {
         return mainSuspicion == null ? 0 : mainSuspicion.getConflictShare();
     }
 
-    /** Returns the part of {@link #getBlameProbability} that a passed build would not rule out. */
+    /** Returns the part of {@link #getAttributedRisk} that a passed build would not rule out. */
     public double getIntermittentProbability() {
-        return mainSuspicion == null ? 0 : mainSuspicion.intermittentBlame;
+        return mainSuspicion == null ? 0 : mainSuspicion.intermittentRisk;
     }
 
     /** Returns the probability of an undiscovered defect, which a build without any dependency would find. */
     public double getUntestedDefectProbability() {
-        return untestedTargetCount == 0 ? 0 : (1 - blameProbability) * defectPrior * untestedTargetCount / targetCount;
+        return untestedTargetCount == 0 ? 0 : (1 - attributedRisk) * defectPrior * untestedTargetCount / targetCount;
     }
 
     /** Returns the probability of an undiscovered conflict with a dependency. */
     public double getUntestedConflictProbability() {
-        return (1 - blameProbability) * conflictOddsPerWeight * initialPairWeight * getUntestedConflictShare();
+        return (1 - attributedRisk) * conflictOddsPerWeight * initialPairWeight * getUntestedConflictShare();
     }
 
     /** Returns the share of the possible conflicts that no passed build has ruled out. */
@@ -139,29 +149,36 @@ public final class ChangeBelief {
         return Math.min(0.9, flakePrior + Math.max(0, excessFlakeRate));
     }
 
-    /** Returns the failures that blame this change most, or null if none does. */
-    public @Nullable FailureGroup findBlamingGroup() {
+    /** Returns the failures that most likely are due to this change, or null if none does. */
+    public @Nullable FailureGroup findMainGroup() {
         return mainSuspicion == null ? null : mainSuspicion.group;
     }
 
-    /** Returns a mask of the 64 joint samples of {@link #findBlamingGroup} in which this change is to blame. */
-    public long getBlamedSamples() {
+    /** Returns a mask of the 64 joint samples of {@link #findMainGroup} in which this change is unsound. */
+    public long getUnsoundSamples() {
         return mainSuspicion == null ? 0 : mainSuspicion.samples;
     }
 
     /** Returns the target on which this change most likely fails, or null if the failed builds name no target. */
-    public @Nullable String findBlamedTarget() {
+    public @Nullable String findFailingTarget() {
         TargetState target = mainSuspicion == null ? null : mainSuspicion.group.target;
         return target == null ? null : target.name;
     }
 
     public ConflictEstimate estimateConflict() {
-        return mainSuspicion == null ? ConflictEstimate.NONE : ConflictEstimate.of(mainSuspicion);
+        return retainEvidence().estimateConflict();
     }
 
-    void setTargetCount(int count) {
+    /** Returns what the failures so far say about this change, for its return from a hold. */
+    public RetainedEvidence retainEvidence() {
+        return RetainedEvidence.of(this, mainSuspicion, retainedEvidence);
+    }
+
+    /** {@code similarityExponent} says how much likelier a conflict is between changes with similar numbers of targets. */
+    void setTargetCount(int count, double similarityExponent) {
         untestedTargetCount = count;
-        pairWeight = 1 / Math.max(NARROW_TARGET_COUNT, count);
+        narrowFactor = Math.pow(Math.max(NARROW_TARGET_COUNT, count), similarityExponent - 1);
+        wideFactor = Math.pow(Math.max(NARROW_TARGET_COUNT, count), -similarityExponent);
     }
 
     /** Divides {@code probability} among the partners of all entries. */
@@ -172,7 +189,14 @@ public final class ChangeBelief {
 
     /** Returns a weight for a conflict on one target, whose sum over the shared targets is similar for all pairs. */
     double getPairWeight(ChangeBelief partner) {
-        return pairWeight > partner.pairWeight ? pairWeight : partner.pairWeight;
+        return narrowFactor * wideFactor > partner.narrowFactor * partner.wideFactor
+                ? narrowFactor * partner.wideFactor
+                : partner.narrowFactor * wideFactor;
+    }
+
+    /** Returns the share of one target of {@code partner} in the weight of all pairs of this change. */
+    double getPairShare(ChangeBelief partner) {
+        return getPairWeight(partner) / initialPairWeight;
     }
 
     double getConflictOdds(ChangeBelief partner) {
@@ -212,8 +236,8 @@ public final class ChangeBelief {
         suspicions.remove(suspicion);
     }
 
-    /** Combines the suspicions, and returns whether the blame has moved far since this last returned true. */
-    boolean updateBlame() {
+    /** Combines the suspicions, and returns whether the attributed risk has moved far since this last returned true. */
+    boolean updateRisk() {
         if (removed) {
             return false;
         }
@@ -221,14 +245,14 @@ public final class ChangeBelief {
         double odds = 0;
         for (Suspicion suspicion : suspicions) {
             odds += suspicion.getOwnOdds();
-            if (mainSuspicion == null || suspicion.blame > mainSuspicion.blame) {
+            if (mainSuspicion == null || suspicion.attributedRisk > mainSuspicion.attributedRisk) {
                 mainSuspicion = suspicion;
             }
         }
-        blameProbability = mainSuspicion == null ? 0 : Math.max(mainSuspicion.blame, odds / (1 + odds));
+        attributedRisk = mainSuspicion == null ? 0 : Math.max(mainSuspicion.attributedRisk, odds / (1 + odds));
         markStale();
-        boolean hasMoved = Math.abs(blameProbability - propagatedBlame) > PROPAGATION_THRESHOLD;
-        propagatedBlame = hasMoved ? blameProbability : propagatedBlame;
+        boolean hasMoved = Math.abs(attributedRisk - propagatedRisk) > PROPAGATION_THRESHOLD;
+        propagatedRisk = hasMoved ? attributedRisk : propagatedRisk;
         return hasMoved;
     }
 
@@ -254,7 +278,7 @@ public final class ChangeBelief {
     /** Drops every reference to other changes. */
     void markRemoved() {
         removed = true;
-        blameProbability = 0;
+        attributedRisk = 0;
         untestedTargetCount = 0;
         mainSuspicion = null;
         entries.clear();

@@ -20,25 +20,12 @@ public record ConflictEstimate(@Nullable ChangeId conflictsWith, List<ChangeId> 
     private static final double MIN_NAMING_PROBABILITY = 0.95;
     private static final double MIN_LISTING_PROBABILITY = 0.02;
 
-    /** The factor on a partner's odds for each failure, blamed on the change, of a build without that partner. */
-    private static final double UNEXPLAINED_FAILURE_FACTOR = 0.02;
-
-    static ConflictEstimate of(Suspicion suspicion) {
-        ChangeBelief change = suspicion.change;
-        TargetState failedTarget = suspicion.group.target;
-        Map<ChangeBelief, Double> oddsByPartner = new LinkedHashMap<>();
-        for (TargetEntry entry : change.entries) {
-            if (failedTarget == null || entry.target == failedTarget) {
-                for (ChangeBelief partner : entry.untestedPartners) {
-                    oddsByPartner.merge(partner, change.getConflictOdds(partner), Double::sum);
-                }
-            }
-        }
+    /** Creates the estimate for a change that has a conflict with {@code conflictProbability}. */
+    static ConflictEstimate of(Map<ChangeBelief, Double> partnerOdds, double conflictProbability) {
+        Map<ChangeBelief, Double> oddsByPartner = new LinkedHashMap<>(partnerOdds);
         oddsByPartner.keySet().removeIf(partner -> !partner.isLanded());
-        oddsByPartner.replaceAll((partner, odds) -> odds * computeLikelihood(suspicion, partner));
         double totalOdds =
                 oddsByPartner.values().stream().mapToDouble(Double::doubleValue).sum();
-        double conflictProbability = suspicion.getConflictShare();
         List<ChangeBelief> ranked = oddsByPartner.keySet().stream()
                 .filter(partner -> !partner.getId().equals(ChangeId.MAINLINE))
                 .sorted(Comparator.comparingDouble((ChangeBelief partner) -> oddsByPartner.getOrDefault(partner, 0.0))
@@ -55,18 +42,5 @@ public record ConflictEstimate(@Nullable ChangeId conflictsWith, List<ChangeId> 
         }
         return new ConflictEstimate(
                 null, ranked.stream().map(partner -> partner.spec.id()).toList());
-    }
-
-    private static double computeLikelihood(Suspicion suspicion, ChangeBelief partner) {
-        double likelihood = 1;
-        for (long mask = suspicion.explainedFailures; mask != 0; mask &= mask - 1) {
-            BuildTree tree = suspicion
-                    .group
-                    .failures
-                    .get(Long.numberOfTrailingZeros(mask))
-                    .tree();
-            likelihood *= tree.containsChange(partner) ? 1 : UNEXPLAINED_FAILURE_FACTOR;
-        }
-        return likelihood;
     }
 }

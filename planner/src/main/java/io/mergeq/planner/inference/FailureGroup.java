@@ -1,4 +1,5 @@
 package io.mergeq.planner.inference;
+import io.mergeq.planner.inference.GroupSolver.FlakeRate;
 
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
@@ -16,6 +17,7 @@ public final class FailureGroup {
     private static final double MIN_INVOLVEMENT = 5e-4;
 
     private static final int MAX_PASS_COUNT = 256;
+    private static final List<Double> EXCESS_FLAKE_RATES = List.of(0.1, 0.3);
 
     /**
      * One failed build.
@@ -60,10 +62,10 @@ public final class FailureGroup {
         }
     }
 
-    /** Returns whether a suspect's blame depends on whether another change lands. */
+    /** Returns whether a suspect's attributed risk depends on whether another change lands. */
     boolean hasLikelyConflict() {
         return suspicions.stream()
-                .anyMatch(suspicion -> suspicion.involvement - suspicion.blame + suspicion.conflictBlame > 0.1);
+                .anyMatch(suspicion -> suspicion.involvement - suspicion.attributedRisk + suspicion.conflictRisk > 0.1);
     }
 
     /** Moves the failures for which {@link #solveGroup} had no room to another group, and returns that. */
@@ -105,7 +107,7 @@ public final class FailureGroup {
     }
 
     /** Returns the number of passes of the target that were funded no earlier than the first failure. */
-    int countConcurrentPasses() {
+    private int countConcurrentPasses() {
         long startMs = Long.MAX_VALUE;
         for (Failure failure : failures) {
             startMs = Math.min(startMs, failure.tree().fundedAtMs);
@@ -121,36 +123,42 @@ public final class FailureGroup {
     long findOpenFailures(ChangeBelief change) {
         long mask = 0;
         for (int index = 0; index < failures.size(); index++) {
-            ChangeBelief culprit = failures.get(index).tree().culprit;
-            mask |= culprit == null || culprit == change ? 1L << index : 0;
+            ChangeBelief likelyCause = failures.get(index).tree().likelyCause;
+            mask |= likelyCause == null || likelyCause == change ? 1L << index : 0;
         }
         return mask;
     }
 
-    private void recordCulprits() {
-        failures.forEach(failure -> failure.tree().culprit = null);
+    private void recordLikelyCauses() {
+        failures.forEach(failure -> failure.tree().likelyCause = null);
         for (Suspicion suspicion : suspicions) {
             for (long mask = suspicion.involvement > 0.9 ? suspicion.explainedFailures : 0;
                     mask != 0;
                     mask &= mask - 1) {
-                failures.get(Long.numberOfTrailingZeros(mask)).tree().culprit = suspicion.change;
+                failures.get(Long.numberOfTrailingZeros(mask)).tree().likelyCause = suspicion.change;
             }
         }
     }
 
-    boolean hasSeveralHeads() {
-        return failures.get(0).tree().head != failures.get(failures.size() - 1).tree().head;
-    }
-
-    double getMeanFlakeProbability() {
-        double sum = 0;
-        for (Failure failure : failures) {
-            sum += failure.flakeProbability();
+    /** The share of all flakes that flaky targets cause gives the prior of a higher rate. */
+    private List<FlakeRate> listFlakeRates(double flakyTargetShare) {
+        List<FlakeRate> rates = new ArrayList<>(List.of(FlakeRate.USUAL));
+        if (failures.size() > 1 && target != null) {
+            double flakes = flakyTargetShare
+                    * failures.stream().mapToDouble(Failure::flakeProbability).average().orElseThrow();
+            double recentRate = isOverflow ? target.getExcessFlakeRate() : 0;
+            int passCount = countConcurrentPasses();
+            // A target does not become very flaky for the builds of only one change.
+            boolean hasSeveralHeads = failures.get(0).tree().head != failures.get(failures.size() - 1).tree().head;
+            for (double rate : EXCESS_FLAKE_RATES.subList(0, hasSeveralHeads ? 2 : 1)) {
+                rates.add(new FlakeRate(rate, Math.log(flakes / rate + recentRate) + passCount * Math.log(1 - rate)));
+                flakes *= flakyTargetShare;
+            }
         }
-        return sum / failures.size();
+        return rates;
     }
 
-    /** Recomputes the suspicions, and passes each change whose blame has moved far to {@code movedChanges}. */
+    /** Recomputes the suspicions, and passes each change whose attributed risk has moved far to {@code movedChanges}. */
     void solveGroup(FailurePriors priors, PlannerParameters parameters, Consumer<ChangeBelief> movedChanges) {
         updateFailures();
         List<Suspicion> previous = suspicions;
@@ -159,12 +167,14 @@ public final class FailureGroup {
         double excessFlakeRate = 0;
         if (!failures.isEmpty()) {
             CauseCollector collector = new CauseCollector(this, priors, parameters);
-            GroupSampler sampler = new GroupSampler(this, collector.getCauses(), parameters.flakyTargetShare());
-            suspicions = collector.getSuspicions();
+            suspicions = collector.collectSuspicions();
+            GroupSolver solver = new GroupSolver(
+                    suspicions,
+                    failures.stream().mapToDouble(Failure::flakeProbability).toArray());
+            excessFlakeRate = solver.solveGroup(listFlakeRates(parameters.flakyTargetShare()));
             suspicions.removeIf(suspicion -> suspicion.involvement < MIN_INVOLVEMENT);
-            recordCulprits();
-            workCount += collector.getWorkCount() + sampler.getWorkCount();
-            excessFlakeRate = sampler.getMeanExcessFlakeRate();
+            recordLikelyCauses();
+            workCount += collector.getWorkCount() + solver.getWorkCount();
         }
         if (target != null && target.group == this) {
             target.setExcessFlakeRate(excessFlakeRate);
@@ -173,7 +183,7 @@ public final class FailureGroup {
         suspicions.forEach(suspicion -> suspicion.change.addSuspicion(suspicion));
         for (List<Suspicion> affected : List.of(previous, suspicions)) {
             for (Suspicion suspicion : affected) {
-                if (suspicion.change.updateBlame()) {
+                if (suspicion.change.updateRisk()) {
                     movedChanges.accept(suspicion.change);
                 }
             }

@@ -18,7 +18,7 @@ final class GroupSchedule {
 
     private final FailurePriors priors;
     private final PlannerParameters parameters;
-    private final TargetRank targets;
+    private final TargetIndex targets;
     private final Set<FailureGroup> groups = new LinkedHashSet<>();
     private final Set<FailureGroup> dueGroups = new LinkedHashSet<>();
 
@@ -28,7 +28,7 @@ final class GroupSchedule {
     private long credit = MAX_CREDIT;
     private long workCount;
 
-    GroupSchedule(FailurePriors priors, PlannerParameters parameters, TargetRank targets) {
+    GroupSchedule(FailurePriors priors, PlannerParameters parameters, TargetIndex targets) {
         this.priors = priors;
         this.parameters = parameters;
         this.targets = targets;

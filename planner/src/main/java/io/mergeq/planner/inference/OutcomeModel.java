@@ -1,4 +1,5 @@
 package io.mergeq.planner.inference;
+import io.mergeq.planner.prior.MovingAverage;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
@@ -36,15 +37,23 @@ public final class OutcomeModel {
     private static final double MIN_GROUP_SHARE = 0.1;
 
     private static final double MIN_DEFECT_SHARE = 0.7;
+    private static final double MIN_PAIR_WEIGHT = 0.125;
+    private static final double MAX_CONFLICT_PRIOR = 0.2;
+
+    /** The flake probability of the failure that stands for retained evidence. Only its ratio to the odds matters. */
+    private static final double RETAINED_FLAKE_PROBABILITY = 0.01;
+
+    private static final double MIN_RETAINED_SOUND_PROBABILITY = 0.002;
     private static final ChangeSpec LANDED_CHANGES =
             new ChangeSpec(ChangeId.MAINLINE, "", "", List.of(ChangeSpec.ALL_TARGETS), 0, null);
 
     private final FailurePriors priors;
     private final PlannerParameters parameters;
-    private final TargetRank targets = new TargetRank();
+    private final TargetIndex targets = new TargetIndex();
     private final GroupSchedule groups;
 
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
+    private final MovingAverage meanPairFactor = new MovingAverage(1, 1, 1000);
     private long addedCount;
     private long size;
 
@@ -66,20 +75,27 @@ public final class OutcomeModel {
     /** Adds {@code change}, after all of its dependencies. {@code mainlineLength} changes have landed. */
     public ChangeBelief addChange(PendingChange change, long mainlineLength) {
         ChangeSpec spec = change.getSpec();
-        ChangeBelief belief = new ChangeBelief(spec, change.getRank(), addedCount++, staleBeliefs);
-        targets.addChange(belief);
+        ChangeBelief belief = new ChangeBelief(spec, change.getRank(), addedCount++, change.getAcceptedAtMs(), staleBeliefs);
+        targets.addChange(belief, parameters.similarityExponent());
         if (mainlineLength > 0
                 && !(change.getConclusiveBuilds().isEmpty()
                         && change.getRunningBuilds().isEmpty())) {
             // One partner stands for the dependencies that have landed since the earlier builds, which may omit them.
-            ChangeBelief landed = new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, staleBeliefs);
+            ChangeBelief landed = new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, 0, staleBeliefs);
+            landed.setTargetCount(belief.targetCount, parameters.similarityExponent());
             landed.mainlineIndex = mainlineLength - 1;
             landed.markRemoved();
             belief.entries.forEach(entry -> entry.addPartner(landed));
         }
         double risk = priors.getDefectProbability(spec);
 
-        belief.setConflictPrior(priors.getConflictProbability());
+        // A change with more partners has more conflicts, though not in proportion.
+        double pairFactor = Math.pow(MIN_PAIR_WEIGHT + belief.untestedPairWeight, parameters.partnerExponent());
+        if (belief.untestedPairWeight > 0) {
+            meanPairFactor.addSample(pairFactor);
+        }
+        belief.setConflictPrior(
+                Math.min(MAX_CONFLICT_PRIOR, priors.getConflictProbability() * pairFactor / meanPairFactor.getMean()));
         // The learned risk includes that of conflicts.
         belief.defectPrior = Math.max(risk * MIN_DEFECT_SHARE, risk - belief.getUntestedConflictProbability());
         belief.intermittentPrior =
@@ -89,6 +105,24 @@ public final class OutcomeModel {
         size += belief.size;
         workCount += belief.size;
         return belief;
+    }
+
+    /** Makes {@code change}, which was just added, as likely to be unsound as it was before its hold. */
+    public void restoreEvidence(ChangeBelief change, RetainedEvidence evidence, long nowMs) {
+        change.retainedEvidence = evidence;
+        TargetState named = evidence.target == null ? null : targets.getOrCreateTarget(evidence.target);
+        List<TargetEntry> entries = change.entries.stream()
+                .filter(entry -> named == null || entry.target == named)
+                .toList();
+        double scale = RETAINED_FLAKE_PROBABILITY
+                / Math.max(MIN_RETAINED_SOUND_PROBABILITY, 1 - evidence.risk)
+                / entries.size();
+        for (TargetEntry entry : entries) {
+            entry.retainedDefectOdds = scale * Math.max(0, evidence.risk - evidence.intermittentRisk);
+            entry.retainedIntermittentOdds = 2 * scale * evidence.intermittentRisk;
+        }
+        BuildTree tree = BuildTree.ofRetainedEvidence(change, nowMs);
+        addFailure(tree, named, named == null ? null : named.group, RETAINED_FLAKE_PROBABILITY);
     }
 
     /** Returns the dependents and dependencies of {@code change}, in reverse queue order. */
@@ -170,6 +204,7 @@ public final class OutcomeModel {
                     }
                 }
             }
+            target.addPass(tree);
             if (target.group != null) {
                 target.group.addPass(tree);
             }
@@ -201,28 +236,22 @@ public final class OutcomeModel {
                 .min(Comparator.comparing((TargetState target) -> target.group == null)
                         .thenComparingInt(target -> target.entries.size()))
                 .orElse(null);
-        FailureGroup group = named == null ? findLikeliestGroup(tree) : named.group;
-        if (group == null) {
-            group = new FailureGroup(named);
-        }
-        List<TargetState> suspected =
-                head.entries.stream().map(entry -> entry.target).toList();
         double flakeProbability = head.flakePrior;
         if (named != null) {
-            named.group = group;
-            suspected = List.of(named);
             flakeProbability = head.spec.affectsAllTargets()
                     ? head.flakePrior / head.entries.size()
                     : priors.getFlakeProbability(head.spec, List.of(named.name));
         }
-        group.addFailure(new FailureGroup.Failure(
-                tree, suspected, Math.max(MIN_FLAKE_PROBABILITY, flakeProbability * flakeFactor)));
-        groups.observeEvidence(group);
+        addFailure(
+                tree,
+                named,
+                named == null ? findLikeliestGroup(tree) : named.group,
+                Math.max(MIN_FLAKE_PROBABILITY, flakeProbability * flakeFactor));
     }
 
     /** Removes the failures of the builds of {@code head} that {@code filter} selects, because no change caused them. */
     public void discardFailures(ChangeBelief head, Predicate<BuildId> filter) {
-        groups.removeFailures(tree -> tree.head == head && filter.test(tree.buildId));
+        groups.removeFailures(tree -> tree.head == head && !tree.buildId.equals(BuildTree.NO_BUILD) && filter.test(tree.buildId));
     }
 
     /** Makes the groups due that may be outdated, and removes the failures of resolved heads funded before {@code expiryMs}. */
@@ -245,6 +274,20 @@ public final class OutcomeModel {
             }
         }
         return null;
+    }
+
+    /** Adds a failure on {@code named}, or on any target, to {@code knownGroup} or to a new group. */
+    private void addFailure(
+            BuildTree tree, @Nullable TargetState named, @Nullable FailureGroup knownGroup, double flakeProbability) {
+        FailureGroup group = knownGroup == null ? new FailureGroup(named) : knownGroup;
+        if (named != null) {
+            named.group = group;
+        }
+        List<TargetState> suspected = named != null
+                ? List.of(named)
+                : tree.head.entries.stream().map(entry -> entry.target).toList();
+        group.addFailure(new FailureGroup.Failure(tree, suspected, flakeProbability));
+        groups.observeEvidence(group);
     }
 
     private void removeChange(ChangeBelief change) {
@@ -275,7 +318,7 @@ public final class OutcomeModel {
             totalRisk += share * (1 - change.getSoundProbability());
             for (Suspicion suspicion : change.suspicions) {
                 if (suspicion.group.target == null) {
-                    risks.merge(suspicion.group, share * suspicion.blame, Double::sum);
+                    risks.merge(suspicion.group, share * suspicion.attributedRisk, Double::sum);
                 }
             }
         }

@@ -1,8 +1,13 @@
 package io.mergeq.planner.inference;
 
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 
-/** What one {@link FailureGroup} says about one change. {@link GroupSampler} computes the fields. */
+/**
+ * What one {@link FailureGroup} says about one change. Its probabilities are those in excess of the prior, which
+ * {@link ChangeBelief} accounts for as untested risk. A change whose failures another one explains is therefore no suspect.
+ */
 final class Suspicion {
     final ChangeBelief change;
     final FailureGroup group;
@@ -10,17 +15,20 @@ final class Suspicion {
     /** The factor by which the other groups raised the odds of the change's causes. */
     final double priorFactor;
 
+    /** Empty once the group is solved. */
+    List<Cause> causes = new ArrayList<>(4);
+
     /** The probability that the change is unsound, and that this explains a failure of the group. */
-    double blame;
+    double attributedRisk;
 
     /** The probability that a cause of the change explains a failure, also one that is harmless. */
     double involvement;
 
-    // The parts of blame that are due to a conflict, and to an intermittent defect.
-    double conflictBlame;
-    double intermittentBlame;
+    // The parts of attributedRisk that are due to a conflict, and to an intermittent defect.
+    double conflictRisk;
+    double intermittentRisk;
 
-    /** Bit i is set if the change is to blame in sample i of the group's joint posterior. */
+    /** Bit i is set if the change is unsound in sample i of the group's joint posterior. */
     long samples;
 
     /** The failures that the change's likeliest cause explains. */
@@ -28,24 +36,51 @@ final class Suspicion {
 
     double likeliestCauseProbability;
 
-    // Temporary storage of GroupSampler.
-    long explainableFailures;
-
-    @Nullable
-    Cause realCause;
-
     Suspicion(ChangeBelief change, FailureGroup group, double priorFactor) {
         this.change = change;
         this.group = group;
         this.priorFactor = priorFactor;
     }
 
-    double getConflictShare() {
-        return conflictBlame == 0 ? 0 : Math.min(1, conflictBlame / blame);
+    long getExplainableFailures() {
+        long mask = 0;
+        for (Cause cause : causes) {
+            mask |= cause.failureMask;
+        }
+        return mask;
     }
 
-    /** Returns the odds of {@link #blame} without the influence of other groups, which must not get it back. */
+    /** Computes the other fields from the posterior of the {@link #causes}. */
+    void summarizeCauses(SplittableRandom random) {
+        double noCauseProbability = 1;
+        for (Cause cause : causes) {
+            noCauseProbability -= cause.probability;
+        }
+        for (Cause cause : causes) {
+            double excess = cause.probability - Math.max(0, noCauseProbability) * cause.odds / priorFactor;
+            if (excess <= 0) {
+                continue;
+            }
+            double risk = excess * cause.getHarmProbability();
+            attributedRisk = Math.min(1, attributedRisk + risk);
+            involvement += excess;
+            conflictRisk += cause.kind == Cause.Kind.CONFLICT ? risk : 0;
+            intermittentRisk += cause.kind == Cause.Kind.INTERMITTENT ? risk : 0;
+            samples |= cause.samples == 0 ? 0 : Samples.drawShare(cause.samples, risk / cause.probability, random);
+            if (excess > likeliestCauseProbability) {
+                likeliestCauseProbability = excess;
+                explainedFailures = cause.failureMask;
+            }
+        }
+        causes = List.of();
+    }
+
+    double getConflictShare() {
+        return conflictRisk == 0 ? 0 : Math.min(1, conflictRisk / attributedRisk);
+    }
+
+    /** Returns the odds of {@link #attributedRisk} without the influence of other groups, which must not get it back. */
     double getOwnOdds() {
-        return blame / (1.0001 - blame) / priorFactor;
+        return attributedRisk / (1.0001 - attributedRisk) / priorFactor;
     }
 }

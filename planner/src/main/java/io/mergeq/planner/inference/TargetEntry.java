@@ -10,8 +10,11 @@ final class TargetEntry {
     final TargetState target;
     int passCount;
 
-    /** Whether the change may need one of its dependencies: it has some, and no probe with it has passed. */
-    boolean mayHavePrerequisite;
+    final PrerequisiteCandidates prerequisites;
+
+    // What the builds before a hold add to the prior odds.
+    double retainedDefectOdds;
+    double retainedIntermittentOdds;
 
     /** The earlier changes on the target that no passed build has combined with this one, oldest first. */
     ChangeBelief[] untestedPartners;
@@ -25,7 +28,6 @@ final class TargetEntry {
         this.target = target;
         int aheadCount = target.countAhead(change);
         int count = Math.min(maxPartnerCount, aheadCount);
-        this.mayHavePrerequisite = count > 0;
         this.untestedPartners = count == 0 ? NO_PARTNERS : new ChangeBelief[count];
         for (int index = 0; index < count; index++) {
             ChangeBelief partner = target.entries.get(aheadCount - count + index).change;
@@ -33,6 +35,15 @@ final class TargetEntry {
             untestedPairWeight += change.getPairWeight(partner);
         }
         change.untestedPairWeight += untestedPairWeight;
+        this.prerequisites = new PrerequisiteCandidates(this, untestedPartners);
+    }
+
+    double getDefectOdds() {
+        return change.defectPrior / change.targetCount + retainedDefectOdds;
+    }
+
+    double getIntermittentOdds() {
+        return change.intermittentPrior / change.targetCount + retainedIntermittentOdds;
     }
 
     void addPartner(ChangeBelief partner) {
@@ -48,7 +59,6 @@ final class TargetEntry {
             change.untestedTargetCount--;
             change.markStale();
         }
-        mayHavePrerequisite &= !tree.isProbe;
         int remainingCount = 0;
         double remainingWeight = 0;
         for (ChangeBelief partner : untestedPartners) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The {@link TargetState} of each target in use. A change that affects every target has an entry in all of them. */
-final class TargetRank {
+final class TargetIndex {
     /** On each target, conflicts are modelled with at most this many of the newest dependencies. */
     private static final int MAX_PARTNERS_PER_TARGET = 400;
 
@@ -17,7 +17,7 @@ final class TargetRank {
     private final TargetState wildcard = new TargetState(ChangeSpec.ALL_TARGETS);
 
     /** Creates the entries of {@code change}, and makes it a partner of those that it was moved ahead of. */
-    void addChange(ChangeBelief change) {
+    void addChange(ChangeBelief change, double similarityExponent) {
         List<TargetState> affected = new ArrayList<>(change.spec.targets().size());
         if (change.spec.affectsAllTargets()) {
             affected.add(wildcard);
@@ -29,7 +29,7 @@ final class TargetRank {
                 affected.add(target);
             }
         }
-        change.setTargetCount(affected.size());
+        change.setTargetCount(affected.size(), similarityExponent);
         int maxPartnerCount = Math.min(MAX_PARTNERS_PER_TARGET, 1 + MAX_PARTNERS_PER_CHANGE / affected.size());
         for (TargetState target : affected) {
             addEntry(new TargetEntry(change, target, maxPartnerCount));

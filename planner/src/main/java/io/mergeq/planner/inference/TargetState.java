@@ -20,6 +20,10 @@ final class TargetState {
     /** Temporary storage of {@link CauseCollector}: the failures that this target may have caused. */
     long failureMask;
 
+    /** The passed builds of the target that may contain one of its entries, in order of completion. */
+    private final List<BuildTree> passes = new ArrayList<>(0);
+
+    private long droppedPassCount;
     private double excessFlakeRate;
 
     TargetState(String name) {
@@ -38,6 +42,25 @@ final class TargetState {
             count--;
         }
         return count;
+    }
+
+    void addPass(BuildTree tree) {
+        passes.add(tree);
+        int obsoleteCount = 0;
+        while (passes.get(obsoleteCount).head.getRank() < entries.get(0).change.getRank()) {
+            obsoleteCount++;
+        }
+        passes.subList(0, obsoleteCount).clear();
+        droppedPassCount += obsoleteCount;
+    }
+
+    long getPassCount() {
+        return droppedPassCount + passes.size();
+    }
+
+    /** Returns the passes that followed an earlier result {@code passCount} of {@link #getPassCount}. */
+    List<BuildTree> listPassesSince(long passCount) {
+        return passes.subList((int) Math.max(0, passCount - droppedPassCount), passes.size());
     }
 
     double getExcessFlakeRate() {

@@ -102,7 +102,7 @@ public final class FailurePriors {
     }
 
     /** Returns the targets of {@code change} that a failed build names, or all of them if it names none of them. */
-    public static List<String> getBlamedTargets(ChangeSpec change, List<String> failedTargets) {
+    public static List<String> getFailingTargets(ChangeSpec change, List<String> failedTargets) {
         List<String> named =
                 failedTargets.stream().filter(change::listsTarget).distinct().toList();
         return named.isEmpty() ? change.targets() : named;
@@ -113,7 +113,7 @@ public final class FailurePriors {
         String target = verdict.target();
         opaqueShare.addSample(target == null && outcome.spec().targets().size() > 1 ? 1 : 0);
         defects.addSample(
-                outcome.spec(), getBlamedTargets(outcome.spec(), target == null ? List.of() : List.of(target)));
+                outcome.spec(), getFailingTargets(outcome.spec(), target == null ? List.of() : List.of(target)));
     }
 
     /** A landed change is sound, so a failure on the tree that landed was a flake. */
@@ -127,7 +127,7 @@ public final class FailurePriors {
             }
             boolean failed = build.result() == BuildResult.FAILED;
             if (!build.isContradicted()) {
-                flakes.addSample(change, failed ? getBlamedTargets(change, build.failedTargets()) : List.of());
+                flakes.addSample(change, failed ? getFailingTargets(change, build.failedTargets()) : List.of());
             } else if (build.spec().kind() == BuildKind.PROBE
                     && build.spec().assumesLanded().isEmpty()) {
                 prerequisiteRate.addSample((failed ? 1 : 0) - flakes.getProbability(change));

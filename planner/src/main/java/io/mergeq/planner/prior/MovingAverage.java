@@ -1,23 +1,23 @@
 package io.mergeq.planner.prior;
 
 /** A mean that starts from an initial estimate and then follows about the latest {@code windowSize} samples. */
-final class MovingAverage {
+public final class MovingAverage {
     private final double windowSize;
     private double weight;
     private double mean;
 
-    MovingAverage(double initialMean, double initialWeight, double windowSize) {
+    public MovingAverage(double initialMean, double initialWeight, double windowSize) {
         this.mean = initialMean;
         this.weight = initialWeight;
         this.windowSize = windowSize;
     }
 
-    void addSample(double value) {
+    public void addSample(double value) {
         weight = Math.min(windowSize, weight + 1);
         mean += (value - mean) / weight;
     }
 
-    double getMean() {
+    public double getMean() {
         return mean;
     }
 }

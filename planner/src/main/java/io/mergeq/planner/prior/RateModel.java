@@ -32,8 +32,8 @@ final class RateModel {
                         * change.targets().size());
     }
 
-    /** Adds a sample in which the event happened on one of {@code blamedTargets}, or did not happen if that is empty. */
-    void addSample(ChangeSpec change, List<String> blamedTargets) {
+    /** Adds a sample in which the event happened on one of {@code failingTargets}, or did not happen if that is empty. */
+    void addSample(ChangeSpec change, List<String> failingTargets) {
         double baseRate = getBaseRate(change);
         // What the author explains, such as a bot's wave of defects, must not raise the rates of other changes.
         double authorMultiplier = authors.getMultiplier(change.author());
@@ -41,9 +41,9 @@ final class RateModel {
         authors.addSample(
                 author,
                 baseRate * targets.getMeanMultiplier(change.targets()),
-                blamedTargets.isEmpty() ? List.of() : author);
-        targets.addSample(change.targets(), baseRate * authorMultiplier, blamedTargets);
-        regression.addSample(getFeatures(change), authorMultiplier, !blamedTargets.isEmpty());
+                failingTargets.isEmpty() ? List.of() : author);
+        targets.addSample(change.targets(), baseRate * authorMultiplier, failingTargets);
+        regression.addSample(getFeatures(change), authorMultiplier, !failingTargets.isEmpty());
     }
 
     private double getBaseRate(ChangeSpec change) {

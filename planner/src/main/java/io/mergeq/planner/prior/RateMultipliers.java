@@ -43,9 +43,9 @@ final class RateMultipliers {
     /**
      * Adds a sample whose probability was {@code baseRate} times the mean multiplier of {@code keys}.
      *
-     * @param blamedKeys the elements of {@code keys} of which one caused the event; empty if there was no event
+     * @param causeKeys the elements of {@code keys} of which one caused the event; empty if there was no event
      */
-    void addSample(List<String> keys, double baseRate, List<String> blamedKeys) {
+    void addSample(List<String> keys, double baseRate, List<String> causeKeys) {
         sampleCount++;
         double[] probabilities = new double[ESTIMATOR_COUNT];
         double ratePerKey = baseRate / keys.size();
@@ -56,12 +56,12 @@ final class RateMultipliers {
             }
             counts.addCounts(0, ratePerKey);
         }
-        double[] shares = blamedKeys.stream().mapToDouble(this::getMultiplier).toArray();
+        double[] shares = causeKeys.stream().mapToDouble(this::getMultiplier).toArray();
         double totalShare = Arrays.stream(shares).sum();
         for (int index = 0; index < shares.length; index++) {
-            touchCounts(blamedKeys.get(index)).addCounts(shares[index] / totalShare, 0);
+            touchCounts(causeKeys.get(index)).addCounts(shares[index] / totalShare, 0);
         }
-        scoreEstimators(probabilities, !blamedKeys.isEmpty());
+        scoreEstimators(probabilities, !causeKeys.isEmpty());
     }
 
     private void scoreEstimators(double[] probabilities, boolean positive) {

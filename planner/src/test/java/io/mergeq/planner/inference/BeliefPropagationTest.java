@@ -15,7 +15,7 @@ class BeliefPropagationTest {
     private static final int CHANGE_COUNT = 18;
     private static final int MAX_STEP_COUNT = 100;
 
-    /** Random failures among changes that pass alone blame chains of conflicts, whose beliefs can oscillate. */
+    /** Random failures among changes that pass alone suggest chains of conflicts, whose beliefs can oscillate. */
     @RepeatedTest(30)
     void stepwiseUpdateCompletesOnArbitraryEvidence(RepetitionInfo repetition) {
         Random random = new Random(repetition.getCurrentRepetition());

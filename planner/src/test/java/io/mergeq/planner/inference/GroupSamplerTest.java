@@ -24,7 +24,7 @@ class GroupSamplerTest {
         double totalOdds = FLAKE_PROBABILITY
                 + causes.stream().mapToDouble(cause -> cause.odds).sum();
         assertThat(causes)
-                .allSatisfy(cause -> assertThat(cause.suspicion.blame).isCloseTo(cause.odds / totalOdds, within(1e-9)));
+                .allSatisfy(cause -> assertThat(cause.suspicion.attributedRisk).isCloseTo(cause.odds / totalOdds, within(1e-9)));
     }
 
     @Test
@@ -35,7 +35,7 @@ class GroupSamplerTest {
             List<Cause> causes = sampleRandomGroup(failureCount);
             double[] expected = computeExactMarginals(causes, failureCount);
             for (int index = 0; index < CAUSE_COUNT; index++) {
-                errors.accept(Math.abs(causes.get(index).suspicion.blame - expected[index]));
+                errors.accept(Math.abs(causes.get(index).suspicion.attributedRisk - expected[index]));
             }
         }
 

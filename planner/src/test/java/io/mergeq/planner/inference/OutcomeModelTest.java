@@ -32,7 +32,7 @@ class OutcomeModelTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "t", "t u"})
-    void blameMovesToTheDependencyOnceTheHeadPassesWithoutIt(String failedTargets) {
+    void riskMovesToTheDependencyOnceTheHeadPassesWithoutIt(String failedTargets) {
         queue.submitChange("dependency", "t", "u");
         queue.submitChange("head", "t", "u");
         queue.submitChange("witness", "t", "u");

@@ -1,0 +1,26 @@
+package io.mergeq.planner.inference;
+
+/** The partial explanations in an {@link ExplanationLattice} that the later suspects cannot tell apart. */
+final class LatticeState {
+    final long explainedMask;
+
+    /** The part of {@link #explainedMask} that a cause other than an intermittent defect explains. */
+    final long certainMask;
+
+    /** The total weight of the partial explanations. */
+    double forwardWeight;
+
+    /** The total weight of their completions. */
+    double backwardWeight;
+
+    /** The part of {@link #backwardWeight} whose edges have taken their samples. */
+    double sampledWeight;
+
+    /** The samples that have reached this state and taken no edge yet. */
+    long samples;
+
+    LatticeState(long explainedMask, long certainMask) {
+        this.explainedMask = explainedMask;
+        this.certainMask = certainMask;
+    }
+}
