@@ -7,7 +7,8 @@ public enum Hold {
     MAINLINE_REWRITTEN("the mainline was rewritten"),
     REWRITE_CONFLICT("it conflicts with the rewritten mainline"),
     PARENT_HELD("its parent is held"),
-    GRAPH_EXTENDED("a direct push extended the build graph");
+    GRAPH_EXTENDED("a direct push extended the build graph"),
+    SUSPECTED("it probably causes failed builds, and must not delay other changes until that is proven");
 
     private final String description;
 

@@ -152,6 +152,11 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.HoldSuspect hold) throws CommandRejectedException {
+            verdicts.getHolds().holdSuspect(hold.change());
+        }
+
+        @Override
         public void visit(Command.PreemptBuild preempt) throws CommandRejectedException {
             builds.preemptBuild(preempt.build());
         }

@@ -119,6 +119,19 @@ public sealed interface Command {
         }
     }
 
+    /** Holds a change that is probably unsound, with {@code HoldReason.SUSPECTED}, so that it blocks only its stack. */
+    record HoldSuspect(ChangeId change) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V3;
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Requests that a running build stop. Its slot stays charged until {@link FinishBuild}. */
     record PreemptBuild(BuildId build) implements Command {
         @Override

@@ -16,6 +16,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.FundBuild command) throws X;
 
+    void visit(Command.HoldSuspect command) throws X;
+
     void visit(Command.PreemptBuild command) throws X;
 
     void visit(Command.FinishBuild command) throws X;

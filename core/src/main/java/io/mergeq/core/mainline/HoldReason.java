@@ -13,5 +13,7 @@ public enum HoldReason {
     /** Its stack parent is held. */
     PARENT_HELD,
     /** A direct push extended the build graph. The change is released at once, and then affects every target. */
-    GRAPH_EXTENDED
+    GRAPH_EXTENDED,
+    /** The planner considers it unsound. It is released once the conflicting changes that preceded it have left the queue. */
+    SUSPECTED
 }

@@ -158,6 +158,16 @@ public final class DependencyGraph {
         return allChanges.getChangesBehind(change).stream().findFirst().orElse(null);
     }
 
+    /** Returns whether a change that shares a target with {@code change}, which need not be in the graph, precedes it. */
+    boolean hasConflictingChangeAhead(PendingChange change) {
+        ChangeSpec spec = change.getSpec();
+        return spec.affectsAllTargets()
+                ? allChanges.hasChangeAhead(change)
+                : wildcardChanges.hasChangeAhead(change)
+                        || spec.targets().stream()
+                                .anyMatch(target -> getTargetQueue(target).hasChangeAhead(change));
+    }
+
     /** Returns at least the changes whose only dependency on one of their targets is {@code change}. */
     List<PendingChange> listSuccessors(PendingChange change) {
         Set<PendingChange> successors = new LinkedHashSet<>();

@@ -1,4 +1,7 @@
 package io.mergeq.core.queue;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
+import java.util.List;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
@@ -47,6 +50,32 @@ public final class HoldManager {
         }
     }
 
+    public void holdSuspect(ChangeId id) throws CommandRejectedException {
+        PendingChange change = state.requirePendingChange(id);
+        if (change.urgent || change.isPrioritized() || state.mainline.isLanding(id)) {
+            throw new CommandRejectedException(
+                    Rejection.Reason.INVALID_ARGUMENT, "change " + id + " is urgent or landing, so it cannot be held");
+        }
+        holdChange(change, HoldReason.SUSPECTED);
+    }
+
+    /** Releases the suspects that are urgent or have no former dependency left, each with its stack descendants. */
+    void releaseSuspects() {
+        if (state.mainline.heldChanges.isEmpty()) {
+            return;
+        }
+        List<PendingChange> suspects = state.mainline.heldChanges.values().stream()
+                .filter(change -> change.holdReason == HoldReason.SUSPECTED)
+                .sorted(PendingChange.QUEUE_ORDER)
+                .toList();
+        for (PendingChange suspect : suspects) {
+            if (!hasHeldParent(suspect) && (hasUrgentMember(suspect) || !hasFormerDependency(suspect, suspects))) {
+                releaseChange(suspect);
+                releaseWhile(change -> change.holdReason == HoldReason.PARENT_HELD && !hasHeldParent(change));
+            }
+        }
+    }
+
     /** Releases the changes whose hold reason no longer applies, except those whose parent stays held. */
     public void releaseDueChanges() {
         releaseChanges(change -> false);
@@ -81,6 +110,30 @@ public final class HoldManager {
         return state.mainline.heldChanges.containsKey(change.getSpec().parent());
     }
 
+    /** Returns whether {@code root} or one of its held stack descendants is urgent. */
+    private boolean hasUrgentMember(PendingChange root) {
+        for (PendingChange change : state.mainline.heldChanges.values()) {
+            PendingChange ancestor = change.urgent ? change : null;
+            while (ancestor != null && ancestor != root) {
+                ancestor = state.mainline.heldChanges.get(ancestor.getSpec().parent());
+            }
+            if (ancestor != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A held change keeps its rank. It waits for earlier suspects too, because one of them may be its prerequisite. */
+    private boolean hasFormerDependency(PendingChange suspect, List<PendingChange> suspects) {
+        ChangeSpec spec = suspect.getSpec();
+        return state.graph.hasConflictingChangeAhead(suspect)
+                || suspects.stream()
+                        .anyMatch(other -> other.holdReason == HoldReason.SUSPECTED
+                                && other.getRank() < suspect.getRank()
+                                && !spec.getSharedTargets(other.getSpec()).isEmpty());
+    }
+
     /** A parent that was released once follows its held child in queue order, so one pass may not suffice. */
     private void releaseWhile(Predicate<PendingChange> filter) {
         int previousCount = 0;
@@ -97,7 +150,7 @@ public final class HoldManager {
     private boolean isReleaseDue(PendingChange change) {
         return switch (Objects.requireNonNull(change.holdReason)) {
             case PARENT_HELD, GRAPH_EXTENDED -> true;
-            case REWRITE_CONFLICT -> false;
+            case REWRITE_CONFLICT, SUSPECTED -> false;
             case MAINLINE_BROKEN ->
                 state.mainline.isVerified()
                         && !state.attribution.hasBreakageOn(change.getSpec().targets());

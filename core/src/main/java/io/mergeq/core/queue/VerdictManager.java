@@ -97,6 +97,7 @@ public final class VerdictManager {
     public void evaluateScheduledChanges() {
         do {
             resolveDueChanges();
+            holds.releaseSuspects();
             worklist.addAll(moves.applyDueMoves());
         } while (!worklist.isEmpty());
     }

@@ -1,0 +1,103 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import org.junit.jupiter.api.Test;
+
+class SuspectHoldTest {
+    private final TestQueue queue = new TestQueue();
+
+    SuspectHoldTest() {
+        queue.submitChange("earlier", "t");
+        queue.submitChange("suspect", "t", "u");
+        queue.submitStackedChange("child", "suspect", "t", "u");
+        queue.submitChange("later", "u");
+    }
+
+    @Test
+    void blocksOnlyItsStack() {
+        BuildSpec withSuspect = queue.fundPath("later");
+        BuildSpec withoutSuspect = queue.fundPath("later", "suspect", "child");
+        queue.finishBuild(withoutSuspect, BuildResult.PASSED);
+
+        queue.applyCommand(createHold("suspect"));
+
+        assertThat(queue.findCancelReason(withSuspect)).isEqualTo(CancelReason.REFUTED);
+        assertThat(queue.findVerdict("later"))
+                .isInstanceOfSatisfying(
+                        Verdict.Landed.class, landed -> assertThat(landed.build()).isEqualTo(withoutSuspect.id()));
+        assertThat(findHoldReason("suspect")).isEqualTo(HoldReason.SUSPECTED);
+        assertThat(findHoldReason("child")).isEqualTo(HoldReason.PARENT_HELD);
+    }
+
+    @Test
+    void returnsToTheTailOnceItsFormerDependenciesAreFinalAndNeedsNewBuilds() {
+        queue.finishBuild(queue.fundPath("suspect"), BuildResult.PASSED);
+        queue.applyCommand(createHold("suspect"));
+        queue.submitChange("newest", "t");
+
+        queue.landChange("earlier");
+
+        assertThat(queue.getDependencies("suspect")).containsExactly("later", "newest");
+        assertThat(queue.getDependencies("child")).containsExactly("later", "newest", "suspect");
+        queue.cancelChange("later");
+        queue.cancelChange("newest");
+        assertThat(queue.findVerdict("suspect")).isNull();
+        queue.landChange("suspect");
+    }
+
+    @Test
+    void needsTheUsualEvidenceToFailAfterItsRelease() {
+        queue.runFailingBuilds("suspect", 2, "u");
+        queue.applyCommand(createHold("suspect"));
+        queue.cancelChange("later");
+        queue.landChange("earlier");
+
+        queue.runFailingBuilds("suspect", 1, "u");
+        queue.assertCannotFail("suspect");
+        queue.runFailingBuilds("suspect", 1, "u");
+        queue.failChange("suspect");
+
+        assertThat(queue.findFailureReason("suspect")).isEqualTo(FailureReason.BUILD_FAILED);
+        assertThat(queue.findFailureReason("child")).isEqualTo(FailureReason.PARENT_NOT_LANDED);
+    }
+
+    @Test
+    void staysBehindAnEarlierSuspect() {
+        queue.applyCommand(createHold("suspect"));
+        queue.applyCommand(createHold("later"));
+        assertThat(findHoldReason("later")).isEqualTo(HoldReason.SUSPECTED);
+
+        queue.landChange("earlier");
+
+        assertThat(queue.getDependencies("later")).containsExactly("suspect", "child");
+    }
+
+    @Test
+    void urgencyInItsStackEndsAndPreventsTheHold() {
+        queue.applyCommand(createHold("suspect"));
+
+        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("child"), true, "admin"));
+
+        assertThat(findHoldReason("suspect")).isNull();
+        assertThat(queue.getDependencies("child")).containsExactly("suspect");
+        queue.assertRejected(createHold("suspect"), Rejection.Reason.INVALID_ARGUMENT);
+    }
+
+    private HoldReason findHoldReason(String id) {
+        return queue.getView().findUndecidedChange(new ChangeId(id)).getHoldReason();
+    }
+
+    private static Command createHold(String id) {
+        return new Command.HoldSuspect(new ChangeId(id));
+    }
+}
