@@ -30,7 +30,14 @@ final class ExplanationLattice {
     // All weights are relative to the costs of the failures.
     private final MaskProducts coverGains;
     private final MaskProducts flakeFactors;
-    private final double totalCost;
+    private final double[] flakeProbabilities;
+    private final double[] costs;
+
+    /** For each unexplained failure, how much its cost has risen because the earlier suspects can no longer explain it. */
+    private @Nullable MaskProducts completionFactors;
+
+    static int UPD=2;
+    private long nextCostUpdateWork;
 
     /** In order of steps. */
     private final List<Edge> edges = new ArrayList<>();
@@ -46,7 +53,8 @@ final class ExplanationLattice {
         Arrays.setAll(factors, index -> flakeProbabilities[index] * gains[index]);
         this.coverGains = new MaskProducts(gains);
         this.flakeFactors = new MaskProducts(factors);
-        this.totalCost = Arrays.stream(costs).sum();
+        this.flakeProbabilities = flakeProbabilities;
+        this.costs = costs;
     }
 
     /** Builds the lattice, and returns the logarithm of the total weight of the explanations of {@code failureMask}. */
@@ -59,13 +67,16 @@ final class ExplanationLattice {
         List<LatticeState> states = List.of(root);
         for (int step = 0; step < suspicions.size(); step++) {
             states = takeStep(states, suspicions.get(step).causes, openMasks[step], openMasks[step + 1]);
+            if (states.size() > MAX_STATE_COUNT) {
+                states = pruneStates(states, suspicions.subList(step + 1, suspicions.size()), openMasks[step + 1]);
+            }
         }
         states.get(0).backwardWeight = 1;
         for (int index = edges.size() - 1; index >= 0; index--) {
             Edge edge = edges.get(index);
             edge.source.backwardWeight += edge.getWeight();
         }
-        return Math.log(getTotalWeight()) - totalCost;
+        return Math.log(getTotalWeight()) - Arrays.stream(costs).sum();
     }
 
     long getWorkCount() {
@@ -140,7 +151,29 @@ final class ExplanationLattice {
                         nextOpenMask);
             }
         }
-        return layer.takeLikeliestStates(MAX_STATE_COUNT, MIN_WEIGHT_SHARE);
+        return layer.takeStates(MIN_WEIGHT_SHARE);
+    }
+
+    /** Keeps the states that are likeliest once the least cost of their unexplained failures is included. */
+    private List<LatticeState> pruneStates(List<LatticeState> states, List<Suspicion> laterSuspicions, long openMask) {
+        if (completionFactors == null || workCount >= nextCostUpdateWork) {
+            List<Cause> causes = new ArrayList<>();
+            laterSuspicions.forEach(suspicion -> causes.addAll(suspicion.causes));
+            double[] factors = FailureCosts.computeCosts(causes, flakeProbabilities);
+            Arrays.setAll(factors, index -> Math.exp(costs[index] - factors[index]));
+            completionFactors = new MaskProducts(factors);
+            workCount += causes.size();
+            nextCostUpdateWork = workCount + UPD * causes.size();
+        }
+        for (LatticeState state : states) {
+            state.score = state.forwardWeight * completionFactors.computeProduct(openMask & ~state.explainedMask);
+        }
+        double minScore = states.stream()
+                .mapToDouble(state -> state.score)
+                .sorted()
+                .toArray()[states.size() - MAX_STATE_COUNT];
+        states.removeIf(state -> state.score < minScore);
+        return states;
     }
 
     private double computeMaxFactor(Cause cause) {

@@ -31,8 +31,8 @@ final class LatticeLayer {
         return state;
     }
 
-    /** Empties the layer, and returns its likeliest states in descending weight. */
-    List<LatticeState> takeLikeliestStates(int maxCount, double minWeightShare) {
+    /** Empties the layer, and returns its states that are not negligible, in descending weight. */
+    List<LatticeState> takeStates(double minWeightShare) {
         List<LatticeState> result = states;
         double minWeight = minWeightShare * maxWeight;
         result.removeIf(state -> state.forwardWeight < minWeight);
@@ -40,6 +40,6 @@ final class LatticeLayer {
         states = new ArrayList<>(result.size() + 4);
         statesByKey.clear();
         maxWeight = 0;
-        return result.size() > maxCount ? result.subList(0, maxCount) : result;
+        return result;
     }
 }

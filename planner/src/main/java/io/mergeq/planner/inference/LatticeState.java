@@ -10,6 +10,9 @@ final class LatticeState {
     /** The total weight of the partial explanations. */
     double forwardWeight;
 
+    /** Estimates the weight of the complete explanations, in a step that must be pruned. */
+    double score;
+
     /** The total weight of their completions. */
     double backwardWeight;
 
