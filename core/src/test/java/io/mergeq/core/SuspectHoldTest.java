@@ -34,7 +34,8 @@ class SuspectHoldTest {
         assertThat(queue.findCancelReason(withSuspect)).isEqualTo(CancelReason.REFUTED);
         assertThat(queue.findVerdict("later"))
                 .isInstanceOfSatisfying(
-                        Verdict.Landed.class, landed -> assertThat(landed.build()).isEqualTo(withoutSuspect.id()));
+                        Verdict.Landed.class,
+                        landed -> assertThat(landed.build()).isEqualTo(withoutSuspect.id()));
         assertThat(findHoldReason("suspect")).isEqualTo(HoldReason.SUSPECTED);
         assertThat(findHoldReason("child")).isEqualTo(HoldReason.PARENT_HELD);
     }

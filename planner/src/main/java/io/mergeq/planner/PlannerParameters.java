@@ -55,6 +55,12 @@ package io.mergeq.planner;
  * @param opaqueSpreadShare the same for failures that name no target
  * @param similarityExponent how much likelier a conflict is between changes with similar numbers of targets
  * @param partnerExponent how fast the probability of a conflict rises with the number of dependencies
+ * @param holdProbability a suspect that is this likely to be unsound is held once it is old or keeps a passed change from landing
+ * @param holdAge that age
+ * @param lateHoldProbability the same probability for a suspect that is late
+ * @param lateHoldAge the age from which a suspect is late
+ * @param blockingHoldAge the age of a passed dependent from which it may not wait for a suspect
+ * @param maxHoldCount the number of times that one change may be held
  */
 public record PlannerParameters(
         double baseRate,
@@ -107,7 +113,13 @@ public record PlannerParameters(
         double defectSpreadShare,
         double opaqueSpreadShare,
         double similarityExponent,
-        double partnerExponent) {
+        double partnerExponent,
+        double holdProbability,
+        double holdAge,
+        double lateHoldProbability,
+        double lateHoldAge,
+        double blockingHoldAge,
+        double maxHoldCount) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
             /* baseRate= */ 0.25,
             /* tailRate= */ 7.4,
@@ -159,5 +171,11 @@ public record PlannerParameters(
             /* defectSpreadShare= */ 0.27,
             /* opaqueSpreadShare= */ 0.85,
             /* similarityExponent= */ 0.4,
-            /* partnerExponent= */ 0.3);
+            /* partnerExponent= */ 0.3,
+            /* holdProbability= */ 0.9,
+            /* holdAge= */ 9,
+            /* lateHoldProbability= */ 0.7,
+            /* lateHoldAge= */ 3,
+            /* blockingHoldAge= */ 1.8,
+            /* maxHoldCount= */ 3);
 }

@@ -8,6 +8,7 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.MainlineEventVisitor;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.QueueEventVisitor;
+import io.mergeq.core.mainline.HoldReason;
 
 /** Translates every type of event into calls of a {@link QueueObserver}. */
 public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor, AttributionEventVisitor {
@@ -67,7 +68,11 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(MainlineEvent.ChangeHeld event) {
-        observer.observeDeparture(event.change(), null);
+        if (event.reason() == HoldReason.SUSPECTED) {
+            observer.observeSuspectHold(event.change());
+        } else {
+            observer.observeDeparture(event.change(), null);
+        }
     }
 
     @Override

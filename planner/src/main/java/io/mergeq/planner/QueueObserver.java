@@ -15,6 +15,11 @@ public interface QueueObserver {
     /** The change has left the queue, with {@code outcome}, or with null if it is held. */
     void observeDeparture(ChangeId id, @Nullable ChangeOutcome outcome);
 
+    /** The change has left the queue, because it or a stack ancestor is held as a suspect. Its failures remain evidence. */
+    default void observeSuspectHold(ChangeId id) {
+        observeDeparture(id, null);
+    }
+
     /** The change has another index in the queue. */
     void observeMove(ChangeId id);
 

@@ -1,13 +1,13 @@
 package io.mergeq.core.queue;
-import io.mergeq.core.command.CommandRejectedException;
-import io.mergeq.core.command.Rejection;
-import java.util.List;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.mainline.HoldReason;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;

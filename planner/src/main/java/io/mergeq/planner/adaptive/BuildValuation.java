@@ -89,7 +89,8 @@ final class BuildValuation {
             }
         }
         double refutation = parameters.earlyRefutationShare() * (1 - probability);
-        return new CandidatePath(excluded, key, probability, Bounds.min(1, conclusiveProbability) * Bounds.max(0, 1 - refutation));
+        return new CandidatePath(
+                excluded, key, probability, Bounds.min(1, conclusiveProbability) * Bounds.max(0, 1 - refutation));
     }
 
     /** Returns the value of one more build of {@code path}. */
@@ -103,10 +104,13 @@ final class BuildValuation {
     }
 
     double getProbeValue(ProbeDesign probe) {
-        double revealed =
-                getRevealedProbability(probe.conclusiveProbability(), parameters.probeConflictWeight() * probe.conflictCoverage());
+        double revealed = getRevealedProbability(
+                probe.conclusiveProbability(), parameters.probeConflictWeight() * probe.conflictCoverage());
         return parameters.probeWeight() * revealed * informationRate
-                + parameters.poolWeight() * probe.pooledValue() * probe.conclusiveProbability() * head.getLandProbability();
+                + parameters.poolWeight()
+                        * probe.pooledValue()
+                        * probe.conclusiveProbability()
+                        * head.getLandProbability();
     }
 
     /** Records a build that exercises {@code conflictCoverage} of the head's conflicts. */

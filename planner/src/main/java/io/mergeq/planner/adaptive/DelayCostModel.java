@@ -72,12 +72,12 @@ final class DelayCostModel {
 
     /** Returns whether {@code head} is so young that keeping it pending makes no dependent late. */
     boolean hasSlack(Head head, long nowMs) {
-        return nowMs - head.acceptedAtMs < Math.min(medianLatencyMs, parameters.maxVerdictDelay() * timeScaleMs);
+        return nowMs - head.queuedAtMs < Math.min(medianLatencyMs, parameters.maxVerdictDelay() * timeScaleMs);
     }
 
     /** Returns whether a build of {@code head} that starts at {@code nowMs} would end in the tail of the latencies. */
     boolean isLate(Head head, long nowMs) {
-        return maxTailRate > 0 && nowMs + head.durationMs - head.acceptedAtMs > tailLatencyMs + 0.5 * timeScaleMs;
+        return maxTailRate > 0 && nowMs + head.durationMs - head.queuedAtMs > tailLatencyMs + 0.5 * timeScaleMs;
     }
 
     /** Returns the cost rate of the deciding builds of the dependents of {@code head} finishing after {@code timeMs}. */
@@ -125,7 +125,7 @@ final class DelayCostModel {
     void initializeCurve(Head head, Head[] dependencies, int queueIndex) {
         int recentCount = 0;
         for (Head dependency : dependencies) {
-            recentCount += head.acceptedAtMs - dependency.acceptedAtMs < timeScaleMs ? 1 : 0;
+            recentCount += head.queuedAtMs - dependency.queuedAtMs < timeScaleMs ? 1 : 0;
         }
         head.delayCurve.expectedArrivalCount = recentCount + 0.5;
         computeForward(head, queueIndex);
@@ -196,7 +196,7 @@ final class DelayCostModel {
 
     /** Returns the odds that the latency of {@code head} at {@code timeMs} is in the distribution's body, not its tail. */
     private double getBodyOdds(Head head, double timeMs) {
-        return Math.exp((tailLatencyMs - (timeMs - head.acceptedAtMs)) / (parameters.tailWidth() * timeScaleMs));
+        return Math.exp((tailLatencyMs - (timeMs - head.queuedAtMs)) / (parameters.tailWidth() * timeScaleMs));
     }
 
     private double getGridTimeMs(int point) {

@@ -75,6 +75,11 @@ final class Head {
     int finishedProbeCount;
     boolean urgent;
 
+    /** When the change was accepted, or last returned from a hold. */
+    long queuedAtMs;
+
+    int holdCount;
+
     /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
     boolean rejectable;
 
@@ -119,6 +124,7 @@ final class Head {
         this.targetCount = belief.getTargetCount();
         this.bit = bit;
         this.acceptedAtMs = change.getAcceptedAtMs();
+        this.queuedAtMs = acceptedAtMs;
         this.urgent = isUrgent(change);
         this.pathKey = HashCommon.murmurHash3(change.getSequence() + 1);
         this.fundingEntry = new HeadEntry(this, rank);
@@ -169,8 +175,8 @@ final class Head {
         if (target != null) {
             failingFraction = change.getSpec().affectsTarget(target) ? 1 : 0;
         }
-        double exposure =
-                (dependency.defectRisk + dependency.conflictRisk) * fraction + dependency.attributedRisk * failingFraction;
+        double exposure = (dependency.defectRisk + dependency.conflictRisk) * fraction
+                + dependency.attributedRisk * failingFraction;
         return Bounds.min(0.99, dependency.cancelProbability + exposure);
     }
 

@@ -18,7 +18,8 @@ import java.util.SplittableRandom;
  * @param pooledValue the expected information rate of the conflicts among the included dependencies that no running
  *     build will locate
  */
-record ProbeDesign(double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
+record ProbeDesign(
+        double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
 
     /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
@@ -41,7 +42,8 @@ record ProbeDesign(double inclusionProbability, double conclusiveProbability, do
                 uncoveredRisk += dependency.uncoveredConflictRisk
                         * head.estimateSharedFraction(dependency)
                         * dependency.informationRate;
-                pairRisk += dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.attributedRisk;
+                pairRisk +=
+                        dependency.conflictRisk * head.estimateSharedFraction(dependency) + dependency.attributedRisk;
             } else {
                 ineligibleCount += dependency.getLandProbability();
             }

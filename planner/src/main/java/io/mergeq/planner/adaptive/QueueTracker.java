@@ -39,6 +39,7 @@ final class QueueTracker implements QueueObserver {
     /** The cancelling builds whose slots will soon be free. */
     private final Set<BuildId> cancellingBuilds = new HashSet<>();
 
+    private final HeldSuspects heldSuspects = new HeldSuspects();
     private final HeadGraph graph = new HeadGraph();
     private final OutcomeModel model;
     private final PlanningWindow window;
@@ -125,9 +126,20 @@ final class QueueTracker implements QueueObserver {
         Head head = graph.findHead(id);
         if (outcome != null) {
             learnOutcome(outcome);
+            heldSuspects.removeChange(id);
         }
         if (head != null) {
             removeHead(head, outcome);
+        }
+        window.removeChange(id);
+    }
+
+    @Override
+    public void observeSuspectHold(ChangeId id) {
+        Head head = graph.findHead(id);
+        if (head != null) {
+            heldSuspects.addHold(head);
+            discardHead(head);
         }
         window.removeChange(id);
     }
@@ -219,6 +231,14 @@ final class QueueTracker implements QueueObserver {
     private Head addHead(PendingChange change) {
         ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
+        HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
+        if (hold != null) {
+            head.holdCount = hold.holdCount();
+            head.queuedAtMs = queue.getTimeMs();
+            if (hold.evidence().isSuspect()) {
+                model.restoreEvidence(belief, hold.evidence(), queue.getTimeMs());
+            }
+        }
         evaluator.addHead(head);
         restoreBuilds(head);
         return head;

@@ -32,8 +32,8 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
         for (int index = 0; index < samples.length; index++) {
             Head suspect = suspects.get(index);
             samples[index] = suspect.belief.getUnsoundSamples();
-            double otherRisk =
-                    (suspect.defectRisk + suspect.conflictRisk) / (1 - suspect.attributedRisk) + suspect.cancelProbability;
+            double otherRisk = (suspect.defectRisk + suspect.conflictRisk) / (1 - suspect.attributedRisk)
+                    + suspect.cancelProbability;
             if (suspect.parent != null && head.findParentAmongDependencies(suspect) == null) {
                 otherRisk += 1 - suspect.parent.getLandProbability();
             }

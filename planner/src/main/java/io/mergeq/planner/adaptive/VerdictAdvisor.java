@@ -71,8 +71,11 @@ final class VerdictAdvisor {
     }
 
     private @Nullable Command findCommand(Head head, long nowMs) {
-        if (head.change.isFailureDeferred() || context.queue().getMainline().isLanding(head.id)) {
+        if (context.queue().getMainline().isLanding(head.id)) {
             return null;
+        }
+        if (head.change.isFailureDeferred()) {
+            return isHoldDue(head, nowMs) ? new Command.HoldSuspect(head.id) : null;
         }
         if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
             if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
@@ -81,8 +84,40 @@ final class VerdictAdvisor {
             ConflictEstimate conflict = head.belief.estimateConflict();
             return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
         }
+        if (isHoldDue(head, nowMs)) {
+            return new Command.HoldSuspect(head.id);
+        }
         int passCount = context.queue().getRulesVersion() < RulesVersion.V2 ? 1 : computeRequiredPassCount(head);
         return passCount == head.change.getRequiredPassCount() ? null : new Command.RequirePasses(head.id, passCount);
+    }
+
+    private boolean isHoldDue(Head head, long nowMs) {
+        PlannerParameters parameters = context.parameters();
+        double scaleMs = context.costs().getTimeScaleMs();
+        double age = (nowMs - head.queuedAtMs) / scaleMs;
+        double risk = head.belief.getAttributedRisk();
+        if (head.urgent
+                || head.holdCount >= parameters.maxHoldCount()
+                || head.dependentCount == 0
+                || context.queue().getRulesVersion() < RulesVersion.V3
+                || risk
+                        < (age > parameters.lateHoldAge()
+                                ? parameters.lateHoldProbability()
+                                : parameters.holdProbability())) {
+            return false;
+        }
+        if (age > parameters.holdAge()) {
+            return true;
+        }
+        return age > parameters.blockingHoldAge()
+                && Arrays.stream(context.graph().listDependents(head))
+                        .anyMatch(dependent -> dependent.dependencyCount == 1
+                                && nowMs - dependent.queuedAtMs > parameters.blockingHoldAge() * scaleMs
+                                && dependent.parent != head
+                                && dependent.change.getConclusiveBuilds().stream()
+                                        .anyMatch(b -> b.isEligibleForLanding()
+                                                && b.getRecord().result() == BuildResult.PASSED
+                                                && !b.includesDependency(head.change)));
     }
 
     /** Returns whether the failure of {@code head} would refute a running build that still tests a dependent. */

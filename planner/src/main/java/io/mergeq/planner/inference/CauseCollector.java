@@ -1,9 +1,9 @@
 package io.mergeq.planner.inference;
-import java.util.Comparator;
 
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -11,21 +11,36 @@ import org.jspecify.annotations.Nullable;
  * and each failure that no cause explains is a flake.
  *
  * <p>Each step decides one suspect, in queue order. A state holds only what matters to the later steps: which of the failures that
- * later suspects could explain are explained already. The sum is exact while a step has at most {@link #MAX_STATE_COUNT} states that
+ * later suspects could explain are explained already. The sum is exact while a step has at most {@link #maxStateCount} states that
  * are not negligible. Beyond that, the likeliest ones are kept, as judged with {@link FailureCosts}.
  */
 final class ExplanationLattice {
-    private static final int MAX_STATE_COUNT = 48;
+    /** A group with few causes may keep this many states divided by their number. */
+    private static final int STATE_BUDGET = 10_000;
 
-    /** A state or an edge is negligible if its weight is below this share of the greatest in its step. */
-    private static final double MIN_WEIGHT_SHARE = 1e-7;
+    private static final int MIN_STATE_LIMIT = 48;
+
+    /** The costs are updated once the steps have done this much work for each cause that the last update read. */
+    private static final int WORK_PER_COSTED_CAUSE = 2;
+
+    /** {@link #minWeightShare} without failures. Each failure lowers it, because the costs get less tight. */
+    private static final double BASE_WEIGHT_SHARE = 1e-6;
 
     /** A transition between states of consecutive steps, with the suspect's cause, or null if it has none. */
-    private record Edge(LatticeState source, LatticeState destination, double factor, @Nullable Cause cause) {
+    private record Edge(
+            LatticeState source,
+            LatticeState destination,
+            double factor,
+            @Nullable Cause cause) {
         double getWeight() {
             return factor * destination.backwardWeight;
         }
     }
+
+    private final int maxStateCount;
+
+    /** A state or an edge is negligible if its weight is below this share of the greatest in its step. */
+    private final double minWeightShare;
 
     // All weights are relative to the costs of the failures.
     private final MaskProducts coverGains;
@@ -36,7 +51,6 @@ final class ExplanationLattice {
     /** For each unexplained failure, how much its cost has risen because the earlier suspects can no longer explain it. */
     private @Nullable MaskProducts completionFactors;
 
-    static int UPD=2;
     private long nextCostUpdateWork;
 
     /** In order of steps. */
@@ -46,7 +60,9 @@ final class ExplanationLattice {
     private final LatticeLayer layer = new LatticeLayer();
     private long workCount;
 
-    ExplanationLattice(double[] flakeProbabilities, double[] costs) {
+    ExplanationLattice(double[] flakeProbabilities, double[] costs, int causeCount) {
+        this.maxStateCount = Math.max(MIN_STATE_LIMIT, STATE_BUDGET / Math.max(1, causeCount));
+        this.minWeightShare = Math.scalb(BASE_WEIGHT_SHARE, -costs.length);
         double[] gains = new double[costs.length];
         double[] factors = new double[costs.length];
         Arrays.setAll(gains, index -> Math.exp(costs[index]));
@@ -67,7 +83,7 @@ final class ExplanationLattice {
         List<LatticeState> states = List.of(root);
         for (int step = 0; step < suspicions.size(); step++) {
             states = takeStep(states, suspicions.get(step).causes, openMasks[step], openMasks[step + 1]);
-            if (states.size() > MAX_STATE_COUNT) {
+            if (states.size() > maxStateCount) {
                 states = pruneStates(states, suspicions.subList(step + 1, suspicions.size()), openMasks[step + 1]);
             }
         }
@@ -118,11 +134,11 @@ final class ExplanationLattice {
     }
 
     /** Returns the successors of {@code states}. Both are in descending weight. */
-    private List<LatticeState> takeStep(List<LatticeState> states, List<Cause> causes, long openMask, long nextOpenMask) {
+    private List<LatticeState> takeStep(
+            List<LatticeState> states, List<Cause> causes, long openMask, long nextOpenMask) {
         long closingMask = openMask & ~nextOpenMask;
         workCount += causes.size();
-        if (closingMask == 0
-                && causes.stream().allMatch(cause -> computeMaxFactor(cause) < MIN_WEIGHT_SHARE)) {
+        if (closingMask == 0 && causes.stream().allMatch(cause -> computeMaxFactor(cause) < minWeightShare)) {
             return states;
         }
         for (LatticeState state : states) {
@@ -131,7 +147,7 @@ final class ExplanationLattice {
         for (Cause cause : causes) {
             double maxFactor = computeMaxFactor(cause);
             for (LatticeState state : states) {
-                if (state.forwardWeight * maxFactor < MIN_WEIGHT_SHARE * layer.getMaxWeight()) {
+                if (state.forwardWeight * maxFactor < minWeightShare * layer.getMaxWeight()) {
                     break;
                 }
                 long addedMask = cause.failureMask & ~state.explainedMask;
@@ -151,7 +167,7 @@ final class ExplanationLattice {
                         nextOpenMask);
             }
         }
-        return layer.takeStates(MIN_WEIGHT_SHARE);
+        return layer.takeStates(minWeightShare);
     }
 
     /** Keeps the states that are likeliest once the least cost of their unexplained failures is included. */
@@ -163,15 +179,13 @@ final class ExplanationLattice {
             Arrays.setAll(factors, index -> Math.exp(costs[index] - factors[index]));
             completionFactors = new MaskProducts(factors);
             workCount += causes.size();
-            nextCostUpdateWork = workCount + UPD * causes.size();
+            nextCostUpdateWork = workCount + WORK_PER_COSTED_CAUSE * causes.size();
         }
         for (LatticeState state : states) {
             state.score = state.forwardWeight * completionFactors.computeProduct(openMask & ~state.explainedMask);
         }
-        double minScore = states.stream()
-                .mapToDouble(state -> state.score)
-                .sorted()
-                .toArray()[states.size() - MAX_STATE_COUNT];
+        double minScore =
+                states.stream().mapToDouble(state -> state.score).sorted().toArray()[states.size() - maxStateCount];
         states.removeIf(state -> state.score < minScore);
         return states;
     }
@@ -191,8 +205,9 @@ final class ExplanationLattice {
         workCount++;
         double factor = causeFactor * flakeFactors.computeProduct(closingMask & ~explainedMask);
         double weight = source.forwardWeight * factor;
-        if (weight >= MIN_WEIGHT_SHARE * layer.getMaxWeight()) {
-            LatticeState destination = layer.addWeight(explainedMask & nextOpenMask, certainMask & nextOpenMask, weight);
+        if (weight >= minWeightShare * layer.getMaxWeight()) {
+            LatticeState destination =
+                    layer.addWeight(explainedMask & nextOpenMask, certainMask & nextOpenMask, weight);
             edges.add(new Edge(source, destination, factor, cause));
         }
     }

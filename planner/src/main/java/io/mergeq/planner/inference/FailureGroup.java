@@ -1,7 +1,7 @@
 package io.mergeq.planner.inference;
-import io.mergeq.planner.inference.GroupSolver.FlakeRate;
 
 import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.inference.GroupSolver.FlakeRate;
 import io.mergeq.planner.prior.FailurePriors;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -145,11 +145,15 @@ public final class FailureGroup {
         List<FlakeRate> rates = new ArrayList<>(List.of(FlakeRate.USUAL));
         if (failures.size() > 1 && target != null) {
             double flakes = flakyTargetShare
-                    * failures.stream().mapToDouble(Failure::flakeProbability).average().orElseThrow();
+                    * failures.stream()
+                            .mapToDouble(Failure::flakeProbability)
+                            .average()
+                            .orElseThrow();
             double recentRate = isOverflow ? target.getExcessFlakeRate() : 0;
             int passCount = countConcurrentPasses();
             // A target does not become very flaky for the builds of only one change.
-            boolean hasSeveralHeads = failures.get(0).tree().head != failures.get(failures.size() - 1).tree().head;
+            boolean hasSeveralHeads = failures.get(0).tree().head
+                    != failures.get(failures.size() - 1).tree().head;
             for (double rate : EXCESS_FLAKE_RATES.subList(0, hasSeveralHeads ? 2 : 1)) {
                 rates.add(new FlakeRate(rate, Math.log(flakes / rate + recentRate) + passCount * Math.log(1 - rate)));
                 flakes *= flakyTargetShare;

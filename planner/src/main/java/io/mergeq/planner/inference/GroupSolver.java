@@ -42,7 +42,7 @@ final class GroupSolver {
             double[] costs = FailureCosts.computeCosts(causes, probabilities);
             workCount += causes.size() + costs.length;
             if (rate.logPriorOdds - Arrays.stream(costs).sum() > maxLogWeight - MAX_EXCESS_COST) {
-                ExplanationLattice lattice = new ExplanationLattice(probabilities, costs);
+                ExplanationLattice lattice = new ExplanationLattice(probabilities, costs, causes.size());
                 double logWeight =
                         rate.logPriorOdds + lattice.sumExplanations(suspicions, -1L >>> (Long.SIZE - costs.length));
                 solutions.add(new Solution(rate, lattice, logWeight));

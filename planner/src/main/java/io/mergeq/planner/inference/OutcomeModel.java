@@ -1,5 +1,4 @@
 package io.mergeq.planner.inference;
-import io.mergeq.planner.prior.MovingAverage;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
@@ -7,6 +6,7 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.prior.FailurePriors;
+import io.mergeq.planner.prior.MovingAverage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -75,7 +75,8 @@ public final class OutcomeModel {
     /** Adds {@code change}, after all of its dependencies. {@code mainlineLength} changes have landed. */
     public ChangeBelief addChange(PendingChange change, long mainlineLength) {
         ChangeSpec spec = change.getSpec();
-        ChangeBelief belief = new ChangeBelief(spec, change.getRank(), addedCount++, change.getAcceptedAtMs(), staleBeliefs);
+        ChangeBelief belief =
+                new ChangeBelief(spec, change.getRank(), addedCount++, change.getAcceptedAtMs(), staleBeliefs);
         targets.addChange(belief, parameters.similarityExponent());
         if (mainlineLength > 0
                 && !(change.getConclusiveBuilds().isEmpty()
@@ -251,7 +252,8 @@ public final class OutcomeModel {
 
     /** Removes the failures of the builds of {@code head} that {@code filter} selects, because no change caused them. */
     public void discardFailures(ChangeBelief head, Predicate<BuildId> filter) {
-        groups.removeFailures(tree -> tree.head == head && !tree.buildId.equals(BuildTree.NO_BUILD) && filter.test(tree.buildId));
+        groups.removeFailures(
+                tree -> tree.head == head && !tree.buildId.equals(BuildTree.NO_BUILD) && filter.test(tree.buildId));
     }
 
     /** Makes the groups due that may be outdated, and removes the failures of resolved heads funded before {@code expiryMs}. */

@@ -21,7 +21,8 @@ final class PrerequisiteCandidates {
 
     PrerequisiteCandidates(TargetEntry entry, ChangeBelief[] dependencies) {
         this.entry = entry;
-        this.partners = Arrays.copyOfRange(dependencies, Math.max(0, dependencies.length - Long.SIZE), dependencies.length);
+        this.partners =
+                Arrays.copyOfRange(dependencies, Math.max(0, dependencies.length - Long.SIZE), dependencies.length);
         this.appliedPassCount = entry.target.getPassCount();
         for (int index = 0; index < partners.length; index++) {
             // A released change cannot need one that was submitted after it.

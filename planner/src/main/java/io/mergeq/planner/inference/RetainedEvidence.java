@@ -9,6 +9,8 @@ public final class RetainedEvidence {
     /** The factor on a partner's odds for each failure, attributed to the change, of a build without that partner. */
     private static final double UNEXPLAINED_FAILURE_FACTOR = 0.02;
 
+    private static final double MIN_RISK = 0.05;
+
     /** The failing target, or null if the failures name none. */
     final @Nullable String target;
 
@@ -41,6 +43,10 @@ public final class RetainedEvidence {
         return evidence;
     }
 
+    public boolean isSuspect() {
+        return risk > MIN_RISK;
+    }
+
     ConflictEstimate estimateConflict() {
         return ConflictEstimate.of(oddsByPartner, conflictShare);
     }
@@ -60,7 +66,11 @@ public final class RetainedEvidence {
     private static double computeLikelihood(Suspicion suspicion, ChangeBelief partner) {
         double likelihood = 1;
         for (long mask = suspicion.explainedFailures; mask != 0; mask &= mask - 1) {
-            BuildTree tree = suspicion.group.failures.get(Long.numberOfTrailingZeros(mask)).tree();
+            BuildTree tree = suspicion
+                    .group
+                    .failures
+                    .get(Long.numberOfTrailingZeros(mask))
+                    .tree();
             likelihood *= tree.containsChange(partner) ? 1 : UNEXPLAINED_FAILURE_FACTOR;
         }
         return likelihood;

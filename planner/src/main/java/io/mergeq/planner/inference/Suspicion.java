@@ -66,7 +66,7 @@ final class Suspicion {
             involvement += excess;
             conflictRisk += cause.kind == Cause.Kind.CONFLICT ? risk : 0;
             intermittentRisk += cause.kind == Cause.Kind.INTERMITTENT ? risk : 0;
-            samples |= cause.samples == 0 ? 0 : Samples.drawShare(cause.samples, risk / cause.probability, random);
+            samples |= cause.samples == 0 ? 0 : Samples.drawShare(cause.samples, cause.getHarmProbability(), random);
             if (excess > likeliestCauseProbability) {
                 likeliestCauseProbability = excess;
                 explainedFailures = cause.failureMask;

@@ -54,7 +54,8 @@ class GroupSolverTest {
     private double measureMaxError(int failureCount) {
         double maxError = 0;
         for (int trial = 0; trial < 100; trial++) {
-            double[] flakeProbabilities = random.doubles(failureCount, 0.001, 0.03).toArray();
+            double[] flakeProbabilities =
+                    random.doubles(failureCount, 0.001, 0.03).toArray();
             List<Suspicion> suspicions = new ArrayList<>();
             List<Cause> causes = new ArrayList<>();
             for (int index = 0; index < SUSPECT_COUNT; index++) {
