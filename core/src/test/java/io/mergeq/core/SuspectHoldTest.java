@@ -3,14 +3,17 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SuspectHoldTest {
@@ -84,6 +87,47 @@ class SuspectHoldTest {
     }
 
     @Test
+    void staysBehindTheStackOfAnEarlierSuspect() {
+        queue.submitStackedChange("grandchild", "child", "t", "u", "v");
+        queue.submitChange("newest", "v");
+        queue.applyCommand(createHold("suspect"));
+        queue.applyCommand(createHold("newest"));
+
+        queue.landChange("earlier");
+
+        assertThat(queue.getDependencies("newest")).containsExactly("grandchild");
+    }
+
+    /** The parent's first release puts it behind its child, which stays held for another dependency. */
+    @Test
+    void parentThatIsHeldAgainDoesNotWaitForItsChild() {
+        queue.submitChange("other", "v");
+        queue.submitStackedChange("grandchild", "child", "t", "u", "v");
+        queue.applyCommand(createHold("grandchild"));
+        queue.applyCommand(createHold("suspect"));
+        queue.landChange("earlier");
+        queue.applyCommand(createHold("suspect"));
+
+        queue.landChange("other");
+        queue.cancelChange("later");
+
+        assertThat(queue.getView().getMainline().getHeldChanges()).isEmpty();
+        assertThat(queue.getDependencies("grandchild")).containsExactly("suspect", "child");
+    }
+
+    @Test
+    void doesNotWaitForASuspectWhoseParentIsHeldForAnotherReason() {
+        queue.applyCommand(createUpdate(null, "first"));
+        queue.applyCommand(createHold("child"));
+        queue.applyCommand(createHold("later"));
+
+        queue.applyCommand(createUpdate("first", "second", new ChangeId("suspect")));
+
+        assertThat(findHoldReason("suspect")).isEqualTo(HoldReason.REWRITE_CONFLICT);
+        assertThat(findHoldReason("later")).isNull();
+    }
+
+    @Test
     void urgencyInItsStackEndsAndPreventsTheHold() {
         queue.applyCommand(createHold("suspect"));
 
@@ -96,6 +140,12 @@ class SuspectHoldTest {
 
     private HoldReason findHoldReason(String id) {
         return queue.getView().findUndecidedChange(new ChangeId(id)).getHoldReason();
+    }
+
+    private Command createUpdate(String oldCommit, String commit, ChangeId... unmergeableChanges) {
+        return new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(oldCommit, commit, false, List.of(), false, List.of(), List.of(unmergeableChanges)),
+                queue.getView().getNextSequence());
     }
 
     private static Command createHold(String id) {

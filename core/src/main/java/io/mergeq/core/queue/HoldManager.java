@@ -7,12 +7,12 @@ import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.mainline.HoldReason;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Moves changes out of the dependency graph and back. A change is held whenever its stack parent is. */
 @Internal
@@ -61,18 +61,9 @@ public final class HoldManager {
 
     /** Releases the suspects that are urgent or have no former dependency left, each with its stack descendants. */
     void releaseSuspects() {
-        if (state.mainline.heldChanges.isEmpty()) {
-            return;
-        }
-        List<PendingChange> suspects = state.mainline.heldChanges.values().stream()
-                .filter(change -> change.holdReason == HoldReason.SUSPECTED)
-                .sorted(PendingChange.QUEUE_ORDER)
-                .toList();
-        for (PendingChange suspect : suspects) {
-            if (!hasHeldParent(suspect) && (hasUrgentMember(suspect) || !hasFormerDependency(suspect, suspects))) {
-                releaseChange(suspect);
-                releaseWhile(change -> change.holdReason == HoldReason.PARENT_HELD && !hasHeldParent(change));
-            }
+        if (state.mainline.heldChanges.values().stream().anyMatch(this::isDueSuspect)) {
+            releaseWhile(change ->
+                    isDueSuspect(change) || (change.holdReason == HoldReason.PARENT_HELD && !hasHeldParent(change)));
         }
     }
 
@@ -107,7 +98,13 @@ public final class HoldManager {
     }
 
     public boolean hasHeldParent(PendingChange change) {
-        return state.mainline.heldChanges.containsKey(change.getSpec().parent());
+        return findHeldParent(change) != null;
+    }
+
+    private boolean isDueSuspect(PendingChange change) {
+        return change.holdReason == HoldReason.SUSPECTED
+                && !hasHeldParent(change)
+                && (hasUrgentMember(change) || !hasFormerDependency(change));
     }
 
     /** Returns whether {@code root} or one of its held stack descendants is urgent. */
@@ -115,7 +112,7 @@ public final class HoldManager {
         for (PendingChange change : state.mainline.heldChanges.values()) {
             PendingChange ancestor = change.urgent ? change : null;
             while (ancestor != null && ancestor != root) {
-                ancestor = state.mainline.heldChanges.get(ancestor.getSpec().parent());
+                ancestor = findHeldParent(ancestor);
             }
             if (ancestor != null) {
                 return true;
@@ -124,14 +121,28 @@ public final class HoldManager {
         return false;
     }
 
-    /** A held change keeps its rank. It waits for earlier suspects too, because one of them may be its prerequisite. */
-    private boolean hasFormerDependency(PendingChange suspect, List<PendingChange> suspects) {
+    /** A held change keeps its rank. It waits for the stacks of earlier suspects too, which may hold its prerequisite. */
+    private boolean hasFormerDependency(PendingChange suspect) {
         ChangeSpec spec = suspect.getSpec();
         return state.graph.hasConflictingChangeAhead(suspect)
-                || suspects.stream()
-                        .anyMatch(other -> other.holdReason == HoldReason.SUSPECTED
-                                && other.getRank() < suspect.getRank()
+                || state.mainline.heldChanges.values().stream()
+                        .anyMatch(other -> isHeldOnlyByEarlierSuspects(other, suspect.getRank())
                                 && !spec.getSharedTargets(other.getSpec()).isEmpty());
+    }
+
+    /** Any other hold of {@code change} or of an ancestor may last until the suspect with {@code rank} is released. */
+    private boolean isHeldOnlyByEarlierSuspects(PendingChange change, long rank) {
+        for (PendingChange member = change; member != null; member = findHeldParent(member)) {
+            if (member.getRank() >= rank
+                    || (member.holdReason != HoldReason.SUSPECTED && member.holdReason != HoldReason.PARENT_HELD)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private @Nullable PendingChange findHeldParent(PendingChange change) {
+        return state.mainline.heldChanges.get(change.getSpec().parent());
     }
 
     /** A parent that was released once follows its held child in queue order, so one pass may not suffice. */
