@@ -2,8 +2,8 @@
  * The availability of three members with one faulty link (PeerStateClient, PollingRound, RestartGate, LeadershipTransfer).
  * restart_gate.pml checks the safety of the same rules.
  *
- * Checked: when no rule can make progress, a leader commits if two running members are connected, and a faulty link alone
- * never demotes a member.
+ * Checked: when no rule can make progress, a leader commits if two running members are connected, and three running members
+ * all vote and have every commit. A faulty link alone never demotes a member.
  * Assumed: a restart or death occurs only when no rule can make progress, except that a member may die as soon as every restarted
  * one has a bound. A restarted member may be down for long enough to be demoted; the next death then waits for its promotion.
  *
@@ -60,7 +60,7 @@ byte restart_count;
 #ifdef BUG_NO_RAFT_RELAY
 #define CARRIES_RAFT(p, q) LINKED(p, q)
 #else
-#define CARRIES_RAFT(p, q) (LINKED(p, q) || (RELAYED(p, q) && learner == THIRD(p, q)))
+#define CARRIES_RAFT(p, q) (LINKED(p, q) || (RELAYED(p, q) && learner != NONE))
 #endif
 
 #define IS_ACTIVE_VOTER(p) (running[p] && gate[p] == BOUNDED && learner != (p))
@@ -77,8 +77,8 @@ byte restart_count;
        below_bound[p] = false; lagging[p] = false } \
   :: d_step { leader == p && learner == NONE && !IS_RESPONSIVE(p, q) && FORMS_QUORUM(p, THIRD(p, q)) && !lagging[THIRD(p, q)] -> \
        assert(!running[q]); learner = q } \
-  :: d_step { leader == p && learner == q && HAS_QUORUM(p) && LINKED(p, q) && gate[q] == BOUNDED && !lagging[q] -> learner = NONE } \
-  :: d_step { TRANSFERS && leader == p && !LINKED(p, q) && RELAYED(p, q) && CAN_WIN(THIRD(p, q), p) -> leader = THIRD(p, q) }
+  :: d_step { leader == p && learner == q && HAS_QUORUM(p) && CARRIES_RAFT(p, q) && gate[q] == BOUNDED && !lagging[q] -> learner = NONE } \
+  :: d_step { TRANSFERS && leader == p && learner != q && !LINKED(p, q) && RELAYED(p, q) && CAN_WIN(THIRD(p, q), p) -> leader = THIRD(p, q) }
 
 #define MEMBER_RULES(p) \
   RULES(p, ((p) + 1) % 3) \
@@ -122,6 +122,7 @@ active proctype cluster() {
      MEMBER_RULES(2)
      :: else -> atomic {
           assert(leader != NONE || !(LINKED(0, 1) || LINKED(0, 2) || LINKED(1, 2)));
+          assert(!(running[0] && running[1] && running[2]) || (learner == NONE && !lagging[0] && !lagging[1] && !lagging[2]));
           if
           :: CAN_FAIL && restart_count < MAX_RESTARTS -> restart_count++; select(stopped : 0 .. 2); stop_member(stopped)
           :: CAN_FAIL -> kill_any_member()

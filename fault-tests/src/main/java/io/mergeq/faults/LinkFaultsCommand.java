@@ -1,5 +1,6 @@
 package io.mergeq.faults;
 
+import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.cluster.LocalNode;
@@ -137,13 +138,18 @@ final class LinkFaultsCommand extends ScenarioCommand {
         injector.injectFault(Fault.KILL, dying, random, () -> {});
     }
 
-    /** Returns once the new process has heard from every voter. A restart before that needs the dying node. */
+    /** Returns once the new process has heard from every voter and is one itself. Until then, it needs the dying node. */
     private static void restartNode(FaultCluster cluster, LocalNode node) {
         cluster.stopNodes(List.of(node), "KILL");
         cluster.startNode(node);
         FaultCluster.waitUntil(
                 node.name() + " to hear from its peers",
                 () -> cluster.hasStatus(node, status -> status.waitingForPeers().isEmpty()));
+        QueueClient client = new QueueClient(cluster.getClientConfig(), Replay.RETRY_TIMEOUT);
+        FaultCluster.waitUntil(
+                node.name() + " to be a voter",
+                () -> client.getMembership().listCoordinators().coordinators().stream()
+                        .allMatch(CoordinatorList.Coordinator::voter));
     }
 
     /** Records the time until every survivor has acknowledged a submission. */

@@ -1,13 +1,14 @@
 package io.mergeq.api.client;
 
 import io.mergeq.api.AddCoordinatorRequest;
+import io.mergeq.api.CoordinatorList;
 import io.mergeq.api.MembershipDetail;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
 import java.time.Duration;
 import java.util.Map;
 
-/** Changes the coordinators of a cluster. See {@link QueueClient} for retries and errors. */
+/** Lists and changes the coordinators of a cluster. See {@link QueueClient} for retries and errors. */
 public final class MembershipClient {
     /** A coordinator waits for a commit, or for two polls of its peers. */
     private static final Duration SERVER_WAIT = Duration.ofSeconds(4);
@@ -16,6 +17,10 @@ public final class MembershipClient {
 
     MembershipClient(FailoverTransport transport) {
         this.transport = transport;
+    }
+
+    public CoordinatorList listCoordinators() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/coordinators"), CoordinatorList.class);
     }
 
     public MembershipDetail addCoordinator(AddCoordinatorRequest request) {

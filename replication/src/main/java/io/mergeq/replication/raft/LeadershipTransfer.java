@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Replaces a leader that is still applying entries of earlier terms, and so proposes nothing, with a peer that has applied
  * them. An election cannot prefer that peer: after a restart of all nodes, the replay begins only when a leader commits.
  *
- * <p>Also replaces a leader that lacks the link to a running member with a peer that has every link. That member otherwise
- * falls behind without limit, or remains a learner.
+ * <p>Also replaces a leader that lacks the link to a running voter with a peer that has every link. That voter otherwise
+ * serves no client and falls behind without limit.
  *
  * <p>The leader asks the peer to start an ordinary election, and leads until it sees the higher term. A lost request
  * therefore changes nothing. The successor has no earlier entries to apply, so it does not transfer the leadership again.
@@ -60,7 +60,7 @@ final class LeadershipTransfer implements PeriodicTasks.Action {
         if (successorId.isEmpty()) {
             linksAcceptedAtMs = Utils.monotonicMs();
         } else if (Utils.monotonicMs() - linksAcceptedAtMs >= LINK_FAULT_TIMEOUT_MS) {
-            requestElection(successorId.get(), round.ownState().term(), "lacks the link to a running member");
+            requestElection(successorId.get(), round.ownState().term(), "lacks the link to a running voter");
             linksAcceptedAtMs = Utils.monotonicMs();
         }
     }

@@ -77,12 +77,14 @@ record PollingRound(
     }
 
     /**
-     * Returns the peer through which Raft's requests must reach {@code peerId}. They are relayed only if the node's own links give
-     * it no quorum, as when the link between two voters fails beside a learner.
+     * Returns the peer through which Raft's requests must reach {@code peerId}. They are relayed to and from a learner, so that it
+     * is promoted, and between voters only if the node's own links give it no quorum.
      */
     Optional<String> findRelayId(String peerId) {
+        Membership membership = ownState.membership();
         PollingRound directRound = withoutRelayedPeers();
-        if (canCall(nodeId, peerId) || ownState.membership().hasQuorum(directRound.getAnsweringIds())) {
+        boolean areVoters = membership.isFullVoter(nodeId) && membership.isFullVoter(peerId);
+        if (canCall(nodeId, peerId) || (areVoters && membership.hasQuorum(directRound.getAnsweringIds()))) {
             return Optional.empty();
         }
         return directRound.peerStates.keySet().stream()
@@ -90,7 +92,7 @@ record PollingRound(
                 .findFirst();
     }
 
-    /** Returns a ready peer that has a link to every member that answers, if this node lacks one of those links. */
+    /** Returns a ready peer that has a link to every voter that answers, if this node lacks one of those links. */
     Optional<String> findBetterConnectedPeerId() {
         return hasEveryLink(nodeId)
                 ? Optional.empty()
@@ -101,7 +103,7 @@ record PollingRound(
     }
 
     private boolean hasEveryLink(String memberId) {
-        return Sets.intersection(getAnsweringIds(), ownState.membership().getMemberIds()).stream()
+        return Sets.intersection(getAnsweringIds(), ownState.membership().voterIds()).stream()
                 .allMatch(id -> id.equals(memberId) || (canCall(memberId, id) && canCall(id, memberId)));
     }
 

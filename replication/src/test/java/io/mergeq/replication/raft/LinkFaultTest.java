@@ -1,7 +1,6 @@
 package io.mergeq.replication.raft;
 
 import static io.mergeq.replication.raft.TestCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.mergeq.replication.Membership;
@@ -68,14 +67,16 @@ class LinkFaultTest extends ClusterFixture {
     }
 
     @Test
-    void learnerThatOnlyTheLeaderCannotReachIsPromotedByAnotherLeader() throws IOException {
+    void learnerThatOnlyTheLeaderCannotReachIsPromotedThroughARelay() throws IOException {
         stopUntilDemoted(followerId);
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
         cluster.blockLink(leaderId, followerId);
 
         cluster.startNode(followerId);
 
         cluster.waitUntilReady();
-        assertThat(cluster.waitForLeader().id()).isEqualTo(relayId);
+        waitUntil(() -> cluster.waitForLeader().id().equals(relayId));
         assertServesWithout(leaderId);
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.ReplicationStatus;
 import io.mergeq.replication.raft.SimulatedNode.Log;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 /**
  * A seeded simulation of the production {@link RestartGate}, {@link PollingRound} and {@link MembershipPolicy} on a model of
  * Raft with joint consensus. Requests and responses are lost, repeated and delayed without limit, and nodes restart on empty
- * and old disks. Links fail one at a time, and polls are relayed around them.
+ * and old disks. Links fail one at a time, and calls are relayed around them.
  */
 final class RestartSimulation {
     private static final int FAULT_STEP_COUNT = 6_000;
@@ -164,7 +165,7 @@ final class RestartSimulation {
     private void runStep() {
         if (!messages.isEmpty() && random.nextInt(4) > 0) {
             int index = random.nextInt(messages.size());
-            if (areConnected(messages.get(index).source, messages.get(index).destination)) {
+            if (carriesRaft(messages.get(index).source, messages.get(index).destination)) {
                 (random.nextInt(20) == 0 ? messages.get(index) : messages.remove(index)).action.run();
                 return;
             }
@@ -223,9 +224,7 @@ final class RestartSimulation {
                 states.put(peer.id, getState(peer));
             }
         }
-        Map<String, Set<String>> reachableIds = new TreeMap<>();
-        nodes.forEach(source -> reachableIds.put(source.id, collectIds(target -> areConnected(source, target))));
-        return new PollingRound(node.id, getState(node), states, Set.of(), reachableIds);
+        return new PollingRound(node.id, getState(node), states, Set.of(), collectReachableIds());
     }
 
     private void startElection(SimulatedNode node) {
@@ -341,7 +340,7 @@ final class RestartSimulation {
 
     /** Completes the linearizable read of each voter that has the leader's log. */
     private void passGates(SimulatedNode leader) {
-        Set<String> followerIds = collectIds(node -> areConnected(leader, node)
+        Set<String> followerIds = collectIds(node -> carriesRaft(leader, node)
                 && node.gate.allowsLeader(leader.disk.term())
                 && node.disk.term() == leader.disk.term());
         for (SimulatedNode node : nodes) {
@@ -360,7 +359,7 @@ final class RestartSimulation {
         if (messages.size() == MAX_MESSAGE_COUNT) {
             messages.remove(random.nextInt(MAX_MESSAGE_COUNT));
         }
-        if (areConnected(source, destination) && !drawFault()) {
+        if (carriesRaft(source, destination) && !drawFault()) {
             messages.add(new Delivery(source, destination, action));
         }
     }
@@ -369,11 +368,29 @@ final class RestartSimulation {
         Log log = node.disk.log();
         boolean ready =
                 node.gate.hasPassed() && log.membership.isFullVoter(node.id) && (hasLeader(node) || drawFault());
-        return new PeerState(node.disk.term(), log.position, ready, node.isLeader(), log.membership);
+        return node.getState(ready);
     }
 
     private boolean hasLeader(SimulatedNode node) {
-        return nodes.stream().anyMatch(other -> other.isLeader() && areConnected(node, other));
+        return nodes.stream().anyMatch(other -> other.isLeader() && carriesRaft(node, other));
+    }
+
+    private boolean carriesRaft(SimulatedNode source, SimulatedNode destination) {
+        if (!destination.equals(source.unreachablePeer)) {
+            return areConnected(source, destination);
+        }
+        Map<String, PeerState> states = Maps.toMap(
+                collectIds(peer -> !peer.equals(source) && areConnected(source, peer)),
+                id -> getNode(id).getState(false));
+        return new PollingRound(source.id, source.getState(false), states, Set.of(), collectReachableIds())
+                .findRelayId(destination.id)
+                .isPresent();
+    }
+
+    private Map<String, Set<String>> collectReachableIds() {
+        return nodes.stream()
+                .collect(Collectors.toMap(
+                        source -> source.id, source -> collectIds(target -> areConnected(source, target))));
     }
 
     private static boolean areConnected(SimulatedNode first, SimulatedNode second) {
@@ -389,7 +406,7 @@ final class RestartSimulation {
     }
 
     private Set<String> collectActiveIds(SimulatedNode leader) {
-        return collectIds(node -> areConnected(leader, node) && node.gate.hasBound());
+        return collectIds(node -> carriesRaft(leader, node) && node.gate.hasBound());
     }
 
     private Set<String> collectIds(Predicate<SimulatedNode> isSelected) {

@@ -57,6 +57,10 @@ final class SimulatedNode {
         return role == ReplicationStatus.Role.LEADER;
     }
 
+    PeerState getState(boolean ready) {
+        return new PeerState(disk.term, disk.log.position, ready, isLeader(), disk.log.membership);
+    }
+
     void raiseTerm(long term) {
         if (term > disk.term) {
             disk = new Disk(term, null, disk.log);
