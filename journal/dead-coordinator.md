@@ -22,7 +22,8 @@ vote at every step instead of at elections. With the leader required, 1,200 seed
 **The cost, when the demoted peer was only cut off.** With three, if one of the two voters fails before the third is promoted
 again, the cluster waits for that voter or for `cluster recover`. Before, the other two elected a leader once the partition healed.
 That window does not shrink with a longer demotion timeout once the partition outlasts it, while the window in which a restart is
-blocked grows with it. Hence 5 s. A peer cut off from only the leader is demoted too; asking the followers first was not built.
+blocked grows with it. Hence 5 s. A peer cut off from only the leader is demoted too; asking the followers first came later, in
+[link-faults.md](link-faults.md).
 
 ## Catching up without a leader
 With two voters, a restart always ends the leadership, so the lagging node must copy the log itself. Feeding the copy through
@@ -63,6 +64,7 @@ precedence, which keeps proxies and existing files working. A removed id gets an
 I first let that marker also exempt the id from polling. A node with an old log would then learn that its old peers are gone and
 conclude that it is the only survivor. The exemption is now only in the memory of the processes that answered the operator.
 After a recovery that lost a majority, build ids can repeat, so the first leader closes every session before it funds anything.
+That was not enough; see [recovery-epochs.md](recovery-epochs.md).
 
 ## On separate machines
 [Performance](../docs/performance.md#restart-beside-a-dead-coordinator) has the restart times. The same two runs also recovered from a

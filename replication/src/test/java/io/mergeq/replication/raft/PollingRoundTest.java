@@ -44,6 +44,38 @@ class PollingRoundTest {
         assertThat(createRound(membership, "a", "a").listUnresponsiveIds()).containsExactly("b");
     }
 
+    @Test
+    void relaysRaftOnlyForALearnerOrAQuorum() {
+        Membership voters = Membership.ofVoters(List.of("self", "a", "b"));
+
+        assertThat(createRoundWithoutLinkToB(voters).findRelayId("b")).isEmpty();
+        for (String learnerId : voters.voterIds()) {
+            assertThat(createRoundWithoutLinkToB(voters.withLearner(learnerId)).findRelayId("b"))
+                    .as("with the learner %s", learnerId)
+                    .contains("a");
+        }
+    }
+
+    @Test
+    void leadershipMovesOnlyForTheLinkToAVoter() {
+        Membership voters = Membership.ofVoters(List.of("self", "a", "b"));
+
+        assertThat(createRoundWithoutLinkToB(voters).findBetterConnectedPeerId())
+                .contains("a");
+        assertThat(createRoundWithoutLinkToB(voters.withLearner("b")).findBetterConnectedPeerId())
+                .isEmpty();
+    }
+
+    private static PollingRound createRoundWithoutLinkToB(Membership membership) {
+        PollingRound round = createRound(membership, "self", "a", "b");
+        return new PollingRound(
+                "self",
+                round.ownState(),
+                round.peerStates(),
+                Set.of(),
+                Map.of("self", Set.of("a"), "a", Set.of("self", "b"), "b", Set.of("a")));
+    }
+
     private static PollingRound createRound(Membership membership, String leaderId, String... answeringIds) {
         Function<String, PeerState> createState =
                 id -> new PeerState(1, new LogPosition(1, 1), /* ready= */ true, id.equals(leaderId), membership);
