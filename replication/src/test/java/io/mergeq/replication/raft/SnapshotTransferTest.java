@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTransferTest extends ClusterFixture {
     @Test
@@ -40,39 +38,33 @@ class SnapshotTransferTest extends ClusterFixture {
         stopUntilDemoted(learnerId);
         cluster.commitUntilSnapshot();
         cluster.commitUntilSnapshot();
-        RaftNode leader =
-                (RaftNode) FieldUtils.readField(cluster.waitForLeader().log(), "node", true);
-        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(leader);
-        assertThat(replicators.stopReplicator(leader.listLearners().get(0))).isTrue();
+        stopLearnerReplicator();
 
         cluster.startAllNodes();
 
         cluster.assertConsistent();
     }
 
-    /** The leader's heartbeats fail while the learner still downloads, so the leader releases the snapshot. */
-    @ParameterizedTest
-    @ValueSource(ints = {300, 700, 1_500})
-    void learnerCatchesUpAfterHeartbeatsFailDuringItsDownload(int pauseMs) throws IOException, InterruptedException {
-        String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
-        stopUntilDemoted(learnerId);
-        TestNode leader = cluster.waitForLeader();
-        leader.proposeValue("x".repeat(6 << 20)).join();
-        cluster.commitUntilSnapshot();
-        cluster.commitUntilSnapshot();
-        cluster.limitBandwidth(learnerId, 2_000);
-        TestNode learner = cluster.startNode(learnerId);
-        Path download = cluster.getDirectory(learnerId).resolve("snapshots/temp");
-        TestCluster.waitUntil(() -> Files.exists(download));
+    /** The replicator releases its snapshot, so the download fails with "Fail to find reader", and nothing more is sent. */
+    @Test
+    void learnerCatchesUpAfterItsReplicatorHasStoppedDuringADownload() throws IOException, IllegalAccessException {
+        TestNode learner = startDownloadingLearner();
 
-        cluster.setCallsPaused(leader.id(), learnerId, true);
-        Thread.sleep(pauseMs);
-        cluster.setCallsPaused(leader.id(), learnerId, false);
+        stopLearnerReplicator();
 
-        TestCluster.waitUntil(() -> {
-            cluster.proposeValues(1, () -> {});
-            return learner.log().getStatus().ready();
-        });
+        TestCluster.waitUntil(() -> learner.log().getStatus().ready());
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void learnerCatchesUpAfterHeartbeatsFailDuringItsDownload() throws IOException, InterruptedException {
+        TestNode learner = startDownloadingLearner();
+
+        cluster.setIsolated(learner.id(), true);
+        Thread.sleep(1_500);
+        cluster.setIsolated(learner.id(), false);
+
+        TestCluster.waitUntil(() -> learner.log().getStatus().ready());
         cluster.assertConsistent();
     }
 
@@ -93,5 +85,24 @@ class SnapshotTransferTest extends ClusterFixture {
 
         TestCluster.waitUntil(() -> Files.notExists(download));
         cluster.assertConsistent();
+    }
+
+    private TestNode startDownloadingLearner() throws IOException {
+        String learnerId = startCluster(3, 10, Duration.ofSeconds(1)).id();
+        stopUntilDemoted(learnerId);
+        cluster.waitForLeader().proposeValue("x".repeat(6 << 20)).join();
+        cluster.commitUntilSnapshot();
+        cluster.commitUntilSnapshot();
+        cluster.limitBandwidth(learnerId, 2_000);
+        TestNode learner = cluster.startNode(learnerId);
+        TestCluster.waitUntil(() -> Files.exists(cluster.getDirectory(learnerId).resolve("snapshots/temp")));
+        return learner;
+    }
+
+    private void stopLearnerReplicator() throws IllegalAccessException {
+        RaftNode leader =
+                (RaftNode) FieldUtils.readField(cluster.waitForLeader().log(), "node", true);
+        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(leader);
+        assertThat(replicators.stopReplicator(leader.listLearners().get(0))).isTrue();
     }
 }
