@@ -3,7 +3,12 @@ package io.mergeq.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One build of a change. {@code result} and {@code finishedAtMs} are absent while it holds its slot. */
+/**
+ * One build of a change. {@code result} and {@code finishedAtMs} are absent while it holds its slot.
+ *
+ * @param hintedChanges the changes that modified the files which the errors name, the most probable cause first; absent
+ *     if there are none
+ */
 public record BuildDetail(
         String id,
         Kind kind,
@@ -18,6 +23,7 @@ public record BuildDetail(
         @Nullable Long finishedAtMs,
         @Nullable Result result,
         List<String> failedTargets,
+        @Nullable List<String> hintedChanges,
         @Nullable Cancellation cancelReason) {
     /** The purpose of a build. */
     public enum Kind {

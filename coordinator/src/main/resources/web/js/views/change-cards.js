@@ -83,6 +83,9 @@ export function createBuildCard(change, endMs) {
         build.cancel_reason && formatEnum(build.cancel_reason),
       ],
       "Failed targets": (build) => createInlineList(build.failed_targets),
+      ...(change.builds.some((build) => build.hinted_changes) && {
+        "Errors point to": (build) => createInlineList(build.hinted_changes ?? [], createChangeLink),
+      }),
       Duration: (build) => formatDuration((build.finished_at_ms ?? endMs) - build.funded_at_ms),
       "Assumes landed": (build) => createInlineList(build.assumes_landed, createChangeLink, build.assumes_landed_count),
       "Assumes not landed": (build) =>

@@ -36,6 +36,7 @@ public record LogEntry(double timeS, LogEvent event) {
             "before",
             "conflicts_with",
             "conflict_candidates",
+            "hinted_changes",
             "assumes_landed",
             "assumes_not_landed",
             "changes",

@@ -128,6 +128,7 @@ public sealed interface LogEvent {
             @Nullable String head,
             String result,
             @Nullable List<String> failedTargets,
+            @Nullable List<String> hintedChanges,
             @Nullable String message)
             implements LogEvent, BuildEvent {
         public BuildFinished {

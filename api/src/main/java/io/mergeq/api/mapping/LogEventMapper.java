@@ -67,6 +67,7 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
                 build.head().value(),
                 ApiJson.formatEnum(report.result()),
                 report.result() == BuildResult.FAILED ? report.failedTargets() : null,
+                report.hintedChanges().isEmpty() ? null : mapAll(report.hintedChanges(), ChangeId::value),
                 report.message().isEmpty() ? null : report.message());
     }
 

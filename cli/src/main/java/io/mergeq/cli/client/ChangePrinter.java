@@ -78,6 +78,12 @@ final class ChangePrinter {
             writer.println();
             createBuildTable(change).printRows(writer);
         }
+        for (BuildDetail build : change.builds()) {
+            if (build.hintedChanges() != null) {
+                writer.println(TerminalText.sanitizeText("The errors of " + build.id() + " point to "
+                        + formatList(build.hintedChanges(), MAX_FIELD_VALUES) + "."));
+            }
+        }
     }
 
     void printChanges(ChangePage page) {

@@ -39,7 +39,8 @@ class ReplayLogTest {
                 .forEach(entry -> log.addEntry(entry, verdicts::add));
         assertThat(log.isComplete()).isFalse();
         log.addEntry(
-                new LogEntry(1005, new LogEvent.BuildFinished("b1", "run-a", "cancelled", null, null)), verdicts::add);
+                new LogEntry(1005, new LogEvent.BuildFinished("b1", "run-a", "cancelled", null, null, null)),
+                verdicts::add);
 
         assertThat(log.isComplete()).isTrue();
         assertThat(verdicts).extracting(entry -> entry.event().findChangeId()).containsExactly("run-a");
@@ -52,7 +53,7 @@ class ReplayLogTest {
                                 200,
                                 new LogEvent.BuildFunded("b1", "a", "speculative", List.of(), List.of(), null, null)),
                         new LogEntry(400, new LogEvent.ChangeCancelled("a", null)),
-                        new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null)));
+                        new LogEntry(500, new LogEvent.BuildFinished("b1", "a", "cancelled", null, null, null)));
     }
 
     @Test

@@ -157,6 +157,7 @@ public record ChangeMapper(int maxListLength) {
                 completion == null ? null : completion.finishedAtMs(),
                 convertNullableEnum(build.result(), BuildDetail.Result.class),
                 build.failedTargets(),
+                build.hintedChanges().isEmpty() ? null : formatIds(build.hintedChanges()),
                 convertNullableEnum(build.cancelReason(), BuildDetail.Cancellation.class));
     }
 

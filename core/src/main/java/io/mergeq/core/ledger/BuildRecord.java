@@ -1,5 +1,6 @@
 package io.mergeq.core.ledger;
 
+import io.mergeq.core.queue.ChangeId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +45,11 @@ public record BuildRecord(
 
     public List<String> failedTargets() {
         return completion == null ? List.of() : completion.report().failedTargets();
+    }
+
+    /** See {@link BuildReport#hintedChanges}. */
+    public List<ChangeId> hintedChanges() {
+        return completion == null ? List.of() : completion.report().hintedChanges();
     }
 
     /** Returns whether the build failed before its command ran, because a change did not apply. */

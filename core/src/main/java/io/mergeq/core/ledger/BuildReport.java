@@ -1,5 +1,6 @@
 package io.mergeq.core.ledger;
 
+import io.mergeq.core.queue.ChangeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,14 +9,35 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failedTargets the targets that a failed build names: none, one or several
  * @param message a short explanation for users, or empty
+ * @param hintedChanges the changes that modified the files which a failed build's errors name, the most probable cause
+ *     first. The build controls them, so they may guide the planner but never a verdict, and an id may be of any change
+ *     or of none. They are stored from rules version 3 on
  */
 public record BuildReport(
         BuildResult result,
         List<String> failedTargets,
         String message,
-        @Nullable MergeFailure mergeFailure) {
+        @Nullable MergeFailure mergeFailure,
+        List<ChangeId> hintedChanges) {
+    /** Further hints are dropped. This limit and the next are part of rules version 3. */
+    public static final int MAX_HINT_COUNT = 8;
+
+    private static final int MAX_HINT_LENGTH = 200;
+
     public BuildReport {
         failedTargets = List.copyOf(failedTargets);
+        hintedChanges = result != BuildResult.FAILED || hintedChanges.isEmpty()
+                ? List.of()
+                : hintedChanges.stream()
+                        .filter(id -> id.value().length() <= MAX_HINT_LENGTH)
+                        .distinct()
+                        .limit(MAX_HINT_COUNT)
+                        .toList();
+    }
+
+    public BuildReport(
+            BuildResult result, List<String> failedTargets, String message, @Nullable MergeFailure mergeFailure) {
+        this(result, failedTargets, message, mergeFailure, List.of());
     }
 
     public BuildReport(BuildResult result, List<String> failedTargets, String message) {
@@ -24,5 +46,9 @@ public record BuildReport(
 
     public static BuildReport of(BuildResult result) {
         return new BuildReport(result, List.of(), "");
+    }
+
+    public BuildReport withHints(List<ChangeId> hints) {
+        return new BuildReport(result, failedTargets, message, mergeFailure, hints);
     }
 }

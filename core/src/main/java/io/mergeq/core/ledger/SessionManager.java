@@ -6,6 +6,7 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_SESSION;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.FailureAttributor;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
@@ -116,7 +117,11 @@ public final class SessionManager {
             throw new CommandRejectedException(
                     UNKNOWN_BUILD, "build " + command.build() + " does not belong to session " + command.session());
         }
-        finishBuild(build, command.report(), command.report().result() != BuildResult.CANCELLED);
+        // A replica of an earlier release does not decode hints.
+        BuildReport report = state.rulesVersion >= RulesVersion.V3
+                ? command.report()
+                : command.report().withHints(List.of());
+        finishBuild(build, report, command.report().result() != BuildResult.CANCELLED);
         attributor.recordResult(build, command.report().result() == BuildResult.LOST);
     }
 

@@ -51,7 +51,7 @@ final class LogScript {
                         selectIds(arguments, "-"),
                         null,
                         null);
-            default -> new LogEvent.BuildFinished(id, null, keyword, arguments, null);
+            default -> new LogEvent.BuildFinished(id, null, keyword, arguments, null, null);
         };
     }
 
