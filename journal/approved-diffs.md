@@ -37,6 +37,14 @@ The change stores the verified approvers and the start of its own push history, 
 `GiteaRulesIT` applies 14 random actions to each stack of three, and compares the mainline with the diffs that it approved. `-Dmergeq.stacks.firstSeed` and
 `-Dmergeq.stacks.seedCount` select the seeds.
 
+The first version passed even with the old rule planted, which counts every approval of the head: 22 commits landed on seeds 1 to 12, all approved. Purely random actions seldom left
+an approved head whose base then changed. Each stack now ends with further approvals, a possible force-push of the bottom, and a change of every base to `main`.
+
+| Code | Seeds | Commits landed | Outside an approved diff |
+| --- | --- | --- | --- |
+| The old rule, planted | 1 to 12 | 41 | 4, in seeds 2 and 8 |
+| The new rule | 1 to 24 | 52 | 0 |
+
 ## Other rules
 
 - **Who may queue on Gitea.** `assignees` includes teams that can only read, and `collaborators/USER/permission` said `read` for a member of a team that writes code by a

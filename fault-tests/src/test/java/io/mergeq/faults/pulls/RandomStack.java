@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,7 @@ final class RandomStack {
         REBASE,
         TAKE_CHILD_COMMIT,
         RETARGET,
+        RETARGET_TO_MAIN,
         CLOSE,
         REOPEN,
         DELETE_BRANCH,
@@ -63,7 +65,7 @@ final class RandomStack {
         this.random = new Random(new SplittableRandom(seed).nextLong());
     }
 
-    /** Opens the stack, applies {@code actionCount} actions, and then labels every member. */
+    /** Opens the stack, applies {@code actionCount} actions, and then labels every member and retargets what has not landed. */
     void runActions(int actionCount) {
         for (int index = 0; index < DEPTH; index++) {
             TestPullRequest member = index == 0
@@ -78,20 +80,29 @@ final class RandomStack {
             members.add(member.pushCommit(createFile()).setCheck(true));
         }
         for (int count = 0; count < actionCount; count++) {
-            Action action = ACTIONS.get(random.nextInt(ACTIONS.size()));
-            int index = random.nextInt(DEPTH);
-            log.add(action + " " + index);
-            try {
-                applyAction(action, index);
-            } catch (CodeHostException e) {
-                // Gitea refuses many actions on closed pull requests and deleted branches, some with status 500.
-                if (e.isTransient()) {
-                    throw e;
-                }
-                log.add("(refused)");
-            }
+            tryAction(ACTIONS.get(random.nextInt(ACTIONS.size())), random.nextInt(DEPTH));
         }
+        // An approval must match the final head to matter, and a change of the base is what exposes the commits that it
+        // omitted.
+        tryAction(Action.APPROVE, 1 + random.nextInt(DEPTH - 1));
+        tryAction(random.nextBoolean() ? Action.DROP_COMMIT : Action.APPROVE, 0);
+        tryAction(Action.APPROVE, random.nextInt(DEPTH));
         members.forEach(member -> member.setLabel(true));
+        tryAction(Action.AWAIT_QUEUE, 0);
+        IntStream.range(1, DEPTH).forEach(index -> tryAction(Action.RETARGET_TO_MAIN, index));
+    }
+
+    private void tryAction(Action action, int index) {
+        log.add(action + " " + index);
+        try {
+            applyAction(action, index);
+        } catch (CodeHostException e) {
+            // Gitea refuses many actions on closed pull requests and deleted branches, some with status 500.
+            if (e.isTransient()) {
+                throw e;
+            }
+            log.add("(refused)");
+        }
     }
 
     /** Returns whether every open member shows that mergeq has read it and will not queue it. */
@@ -140,9 +151,8 @@ final class RandomStack {
                         member, members.get(Math.min(index + 1, DEPTH - 1)).getCommit());
             case RETARGET ->
                 member.retargetPullRequest(
-                        index == 0 || random.nextBoolean()
-                                ? "main"
-                                : members.get(random.nextInt(index)).getBranch());
+                        index == 0 ? "main" : members.get(random.nextInt(index)).getBranch());
+            case RETARGET_TO_MAIN -> member.retargetPullRequest("main");
             case CLOSE -> member.closePullRequest();
             case REOPEN -> server.sendAsAdministrator("PATCH", "/pulls/" + member.getNumber(), Map.of("state", "open"));
             case DELETE_BRANCH -> server.sendAsAdministrator("DELETE", "/branches/" + member.getBranch(), null);
