@@ -21,7 +21,7 @@ final class ExplanationLattice {
     private static final int MIN_STATE_LIMIT = 48;
 
     /** The costs are updated once the steps have done this much work for each cause that the last update read. */
-    private static final int WORK_PER_COSTED_CAUSE = 2;
+    private static final long WORK_PER_COSTED_CAUSE = 2;
 
     /** {@link #minWeightShare} without failures. Each failure lowers it, because the costs get less tight. */
     private static final double BASE_WEIGHT_SHARE = 1e-6;
