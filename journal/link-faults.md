@@ -50,3 +50,8 @@ The node that took 9.2 s had been promoted 0.9 s before the death. It was probab
 `ReplicatorWatchdog` had never been seen to cure the audit's stall. Stopping the leader's replicator during a download gives the state that
 the audit saw: the download fails and nothing more is sent. With the watchdog the learner catches up, and without it not within 60 s. The
 cause remains unknown: eight patterns of pauses and resets during a download stalled nothing even without the watchdog.
+
+## The final rules on real processes
+One run of `fault-tests/run link-faults` on four shared cores passed all 25 trials and the checks of `mergeq verify`. In the 20 trials
+whose survivors stayed connected, both acknowledged a submission within 15 to 766 ms, mostly because the leadership had already moved. The
+other five needed an election, and took 1.6 to 1.7 s.
