@@ -31,7 +31,7 @@ export function createQueueAlerts(queue) {
     outage &&
       createBanner(
         "failed",
-        `Every build has failed since ${formatDateTime(outage.since_ms)}, even without any change. No change is failed for this. `,
+        `Builds of unrelated changes have been failing since ${formatDateTime(outage.since_ms)}. No change is failed for this. `,
         mainline?.commit && createLogButton(outage.build),
       ),
     mainline?.remote_error && createBanner("failed", `The git remote fails: ${mainline.remote_error}`),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param usableSlotCount the slots of the workers that are not drained, suspected or quarantined
  * @param landingPause absent unless landing is paused
  * @param mainline absent without a repository, unless the mainline is broken
- * @param outage absent unless every build fails
+ * @param outage absent unless the builds of unrelated changes fail
  * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
  */
 public record QueueSummary(

@@ -23,8 +23,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts a coordinator on data that a release wrote, which must never be regenerated. Each archive has a Raft directory
- * with a snapshot and later entries, a backup of the same state, and that release's responses. The "killed" archives are from
- * release 0.2.0 after SIGKILL under load; the others are from an idle release 0.1.0.
+ * with a snapshot and later entries, a backup of the same state, and that release's responses. The "killed" archives were left by
+ * SIGKILL under load: in format 1 by release 0.2.0, and in format 2 by release 0.3.0, during an outage and on a mainline that a
+ * push had broken. The others are from an idle release 0.1.0.
  */
 class ReleasedDataTest {
     @TempDir
@@ -32,17 +33,21 @@ class ReleasedDataTest {
 
     @ParameterizedTest
     @CsvSource({
-        "simulated, false",
-        "simulated, true",
-        "git, false",
-        "git, true",
-        "killed-simulated, false",
-        "killed-simulated, true",
-        "killed-git, false",
-        "killed-git, true"
+        "format-1/simulated, false",
+        "format-1/simulated, true",
+        "format-1/git, false",
+        "format-1/git, true",
+        "format-1/killed-simulated, false",
+        "format-1/killed-simulated, true",
+        "format-1/killed-git, false",
+        "format-1/killed-git, true",
+        "format-2/killed-simulated, false",
+        "format-2/killed-simulated, true",
+        "format-2/killed-git, false",
+        "format-2/killed-git, true"
     })
     void servesWhatTheReleaseServed(String mode, boolean restoresBackup) throws IOException {
-        extractArchive(Path.of("src/test/resources/storage/format-1", mode + "-cluster.zip"));
+        extractArchive(Path.of("src/test/resources/storage", mode + "-cluster.zip"));
         ClusterDefinition cluster = ClusterDefinition.createOnFreePorts(1, 1);
         CoordinatorConfig config = createConfig(cluster, mode.endsWith("git"));
         if (restoresBackup) {

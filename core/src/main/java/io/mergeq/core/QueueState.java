@@ -5,6 +5,7 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_CHANGE;
 
 import io.mergeq.core.attribution.AttributionState;
 import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -196,12 +197,9 @@ public final class QueueState implements QueueView {
         return attribution;
     }
 
-    /** Returns whether {@code dueAtMs} has been reached, and otherwise sets a timer for it. */
-    public boolean isTimerDue(long dueAtMs) {
-        if (dueAtMs > timeMs) {
-            attribution.setTimer(dueAtMs);
-        }
-        return dueAtMs <= timeMs;
+    @Override
+    public FailureConfirmation getFailureConfirmation(PendingChange change) {
+        return new FailureConfirmation(this, change);
     }
 
     public void addPendingSubmission(Submission submission) {

@@ -1,6 +1,9 @@
 package io.mergeq.core;
 
-import io.mergeq.core.attribution.FailureAttributor;
+import io.mergeq.core.attribution.AttributionManager;
+import io.mergeq.core.attribution.Attributor;
+import io.mergeq.core.attribution.EvidenceRecorder;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.CommandVisitor;
@@ -12,9 +15,10 @@ import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildRequestFactory;
 import io.mergeq.core.ledger.SessionManager;
+import io.mergeq.core.legacy.LegacyAttributor;
+import io.mergeq.core.legacy.LegacyUpgrade;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.LandingManager;
-import io.mergeq.core.mainline.MainlineChecker;
 import io.mergeq.core.queue.BranchSubmissionManager;
 import io.mergeq.core.queue.ChangeHistory;
 import io.mergeq.core.queue.ChangeId;
@@ -43,11 +47,12 @@ public final class QueueStateMachine implements SubmissionView {
     private final VerdictManager verdicts;
     private final SubmissionManager submissions;
     private final BranchSubmissionManager branches;
-    private final FailureAttributor attributor;
+    private final Attributor legacyAttributor;
+    private final Attributor evidenceRecorder;
+    private final AttributionManager attribution;
     private final SessionManager sessions;
     private final ControlManager controls;
     private final BuildRequestFactory buildRequests;
-    private final MainlineChecker checker;
     private final LandingManager landings;
     private final Dispatcher dispatcher = new Dispatcher();
 
@@ -67,12 +72,13 @@ public final class QueueStateMachine implements SubmissionView {
         this.verdicts = new VerdictManager(state, builds);
         this.submissions = new SubmissionManager(state, verdicts);
         this.branches = new BranchSubmissionManager(state, submissions, verdicts);
-        this.attributor = new FailureAttributor(state, builds, verdicts);
-        this.sessions = new SessionManager(state, builds, verdicts, attributor);
+        this.legacyAttributor = new LegacyAttributor(state, builds, verdicts);
+        this.evidenceRecorder = new EvidenceRecorder(state, verdicts);
+        this.attribution = new AttributionManager(state, builds, verdicts);
+        this.sessions = new SessionManager(state, builds, verdicts, this::getAttributor);
         this.controls = new ControlManager(state, verdicts);
         this.buildRequests = new BuildRequestFactory(state);
-        this.checker = new MainlineChecker(state, builds, verdicts.getHolds());
-        this.landings = new LandingManager(state, builds, verdicts, checker);
+        this.landings = new LandingManager(state, builds, verdicts, this::getAttributor);
     }
 
     /** Restores a queue from {@code snapshot} and the {@code history} as it was at that snapshot. */
@@ -121,13 +127,14 @@ public final class QueueStateMachine implements SubmissionView {
         } catch (CommandRejectedException exception) {
             return new Transition(state.timeMs, List.of(), exception.toRejection());
         }
-        checker.concludeFinishedCheck();
-        verdicts.evaluateScheduledChanges();
-        checker.fundDueCheck();
-        attributor.fundDueBuilds();
+        getAttributor().completeTransition();
         List<QueueEvent> events = List.copyOf(state.events);
         state.events.clear();
         return new Transition(state.timeMs, events, null);
+    }
+
+    private Attributor getAttributor() {
+        return state.rulesVersion >= RulesVersion.V3 ? evidenceRecorder : legacyAttributor;
     }
 
     private final class Dispatcher implements CommandVisitor<CommandRejectedException> {
@@ -206,7 +213,16 @@ public final class QueueStateMachine implements SubmissionView {
 
         @Override
         public void visit(Command.RaiseRulesVersion raise) throws CommandRejectedException {
+            int previousVersion = state.rulesVersion;
             state.raiseRulesVersion(raise.version());
+            if (previousVersion < RulesVersion.V3 && state.rulesVersion >= RulesVersion.V3) {
+                LegacyUpgrade.convertState(state);
+            }
+        }
+
+        @Override
+        public void visit(AttributionCommand command) throws CommandRejectedException {
+            command.accept(attribution);
         }
 
         @Override

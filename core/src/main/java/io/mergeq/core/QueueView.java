@@ -1,6 +1,7 @@
 package io.mergeq.core;
 
 import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.SlotLedger;
@@ -71,6 +72,9 @@ public interface QueueView extends SequenceIndex {
     MainlineView getMainline();
 
     AttributionView getAttribution();
+
+    /** Returns the evidence against {@code change}. It is valid until the next command. */
+    FailureConfirmation getFailureConfirmation(PendingChange change);
 
     /** Returns the heap that a coordinator needs for the pending and held changes, without their builds. */
     long estimatePendingBytes();

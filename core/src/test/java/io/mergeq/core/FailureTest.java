@@ -36,7 +36,7 @@ class FailureTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void dependentConfirmsAFailureUnlessItBlamesOnlyOtherTargets(boolean namesTarget) {
+    void dependentConfirmsAFailureUnlessItNamesOnlyOtherTargets(boolean namesTarget) {
         queue.runFailingBuilds("a", 1, namesTarget ? new String[] {"x"} : new String[0]);
         queue.runFailingBuilds("b", 1, "y");
         queue.finishBuild(queue.fundPath("b", "a"), BuildResult.FAILED, "x");

@@ -2,6 +2,9 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.attribution.AttributionCheck.Purpose;
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -13,6 +16,7 @@ import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.PendingChange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +59,10 @@ class QueueStateMachinePropertyTest {
         for (int index = 0; index < COMMAND_COUNT; index++) {
             Command command = index == 0 ? INITIALIZATION : commands.generateCommand();
             Transition transition = machine.applyCommand(0, command);
-            if (transition.rejection() == null && !transition.events().isEmpty()) {
+            // These change the state without an event: a repeated outage or fault, and the end of a deferral.
+            boolean mayBeSilent = command instanceof AttributionCommand;
+            if (transition.rejection() == null
+                    && (mayBeSilent || !transition.events().isEmpty())) {
                 assertThat(filteredMachine.applyCommand(0, command)).isEqualTo(transition);
             }
             assertThat(machine.createSnapshot()).isEqualTo(filteredMachine.createSnapshot());
@@ -104,7 +111,18 @@ class QueueStateMachinePropertyTest {
                         && !(queue.getPendingAndHeldChanges().isEmpty()
                                 && ledger.getChargedBuilds().isEmpty());
                 round++) {
-            applyCommand.accept(new Command.AdvanceTime());
+            Fault fault = queue.getAttribution().getMainlineFault();
+            if (fault != null) {
+                verifyMainline(fault, queue, session, applyCommand);
+            }
+            queue.getPendingChanges().stream()
+                    .filter(PendingChange::isFailureDeferred)
+                    .findFirst()
+                    .ifPresent(change -> applyCommand.accept(new AttributionCommand.DiscardBuilds(
+                            change.getId(),
+                            change.getBuildRecords().stream()
+                                    .map(build -> build.spec().id())
+                                    .toList())));
             queue.getPendingChanges().stream()
                     .findFirst()
                     .ifPresent(change -> applyCommand.accept(
@@ -114,5 +132,14 @@ class QueueStateMachinePropertyTest {
                         new Command.FinishBuild(build.getId(), session, BuildReport.of(BuildResult.PASSED)));
             }
         }
+    }
+
+    private static void verifyMainline(
+            Fault fault, QueueView queue, SessionId session, Consumer<Command> applyCommand) {
+        applyCommand.accept(
+                new AttributionCommand.FundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session));
+        BuildId check = new BuildId(queue.getLastBuildId());
+        applyCommand.accept(new Command.FinishBuild(check, session, BuildReport.of(BuildResult.PASSED)));
+        applyCommand.accept(new AttributionCommand.VerifyMainline(check));
     }
 }

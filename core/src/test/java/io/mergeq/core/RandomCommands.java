@@ -1,5 +1,9 @@
 package io.mergeq.core;
 
+import io.mergeq.core.attribution.AttributionCheck.Purpose;
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.Outage;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -8,6 +12,7 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.Collection;
@@ -31,6 +36,9 @@ final class RandomCommands {
     Command generateCommand() {
         if (queue.getRulesVersion() >= RulesVersion.V2 && random.nextInt(8) == 0) {
             return generateVersion2Command();
+        }
+        if (queue.getRulesVersion() >= RulesVersion.V3 && random.nextInt(5) == 0) {
+            return generateAttributionCommand();
         }
         int draw = random.nextInt(100);
         if (draw < 12) {
@@ -72,6 +80,43 @@ final class RandomCommands {
                         Stream.generate(this::chooseChange)
                                 .limit(random.nextInt(1, 3))
                                 .toList());
+        };
+    }
+
+    private Command generateAttributionCommand() {
+        AttributionView attribution = queue.getAttribution();
+        List<WorkerSession> sessions = queue.getLedger().getSessions();
+        WorkerSession session = sessions.isEmpty()
+                ? new WorkerSession(new SessionId("w0-0"), "w0", 1, 0, false)
+                : chooseElement(sessions);
+        List<String> targets = List.of(random.nextBoolean() ? ChangeSpec.ALL_TARGETS : chooseElement(TARGETS));
+        BuildId build = new BuildId(Math.max(1, queue.getLastBuildId() - random.nextInt(10)));
+        return switch (random.nextInt(20)) {
+            case 0, 1, 2, 3, 4 ->
+                new AttributionCommand.FundCheck(
+                        chooseElement(List.of(Purpose.values())), targets, chooseChange(), session.id());
+            case 5 -> new AttributionCommand.FundConfirmation(chooseChange(), session.id());
+            case 6 ->
+                new AttributionCommand.DiscardBuilds(
+                        chooseChange(), List.of(build, generateReport().build()));
+            case 7 -> new AttributionCommand.QuarantineWorker(session.workerName(), build, targets, chooseChange());
+            case 8, 9 -> new AttributionCommand.ReinstateWorker(session.workerName());
+            case 10 -> new AttributionCommand.SetOutage(random.nextInt(3) == 0 ? new Outage(0, build, false) : null);
+            case 11, 12 ->
+                new AttributionCommand.DeclareMainlineFault(
+                        attribution.getFailedChecks().isEmpty()
+                                ? build
+                                : chooseElement(attribution.getFailedChecks())
+                                        .check()
+                                        .build(),
+                        random.nextBoolean());
+            case 13, 14 -> new AttributionCommand.HoldForMainline(chooseChange());
+            case 15, 16 ->
+                new AttributionCommand.VerifyMainline(
+                        attribution.getPassedChecks().isEmpty()
+                                ? build
+                                : chooseElement(attribution.getPassedChecks()).build());
+            default -> new AttributionCommand.ReviewFailure(chooseChange());
         };
     }
 

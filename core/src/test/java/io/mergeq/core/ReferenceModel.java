@@ -293,7 +293,13 @@ final class ReferenceModel {
             assertThat(mainline.stream().skip(build.spec().mainlineLength()).filter(id -> hasConflict(spec.id(), id)))
                     .as("conflicting changes that landed after the funding")
                     .containsExactlyInAnyOrderElementsOf(build.included());
-            for (String target : spec.targets()) {
+            // Changes without a common target may land in any order, also before a change that affects all targets.
+            List<String> literalTargets = Stream.concat(
+                            specs.values().stream().flatMap(other -> other.targets().stream()), Stream.of("unlisted"))
+                    .filter(target -> !target.equals(ChangeSpec.ALL_TARGETS) && spec.affectsTarget(target))
+                    .distinct()
+                    .toList();
+            for (String target : literalTargets) {
                 Predicate<ChangeId> affectsTarget = id -> specs.get(id).affectsTarget(target);
                 assertThat(mainline.stream().skip(build.spec().mainlineLength()).filter(affectsTarget))
                         .as("the order of the changes on target %s", target)

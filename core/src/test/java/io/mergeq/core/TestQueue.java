@@ -2,6 +2,8 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.attribution.AttributionCheck.Purpose;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -69,6 +71,7 @@ final class TestQueue {
     List<QueueEvent> applyCommand(Command command) {
         Transition transition = replicas.applyCommand(command);
         assertThat(transition.rejection()).isNull();
+        reviewFailures();
         return transition.events();
     }
 
@@ -133,7 +136,33 @@ final class TestQueue {
         }
     }
 
+    /** Proposes the verdict of each change whose deferred failure is confirmed, as the leader does. */
+    private void reviewFailures() {
+        for (PendingChange change : List.copyOf(getView().getPendingChanges())) {
+            if (getView().getRulesVersion() >= RulesVersion.V3
+                    && change.isFailureDeferred()
+                    && getView().getFailureConfirmation(change).isReviewDue()) {
+                replicas.applyCommand(new AttributionCommand.ReviewFailure(change.getId()));
+            }
+        }
+    }
+
+    /** Funds a check of {@code targets} on the worker with the most free slots. */
+    BuildSpec fundCheck(String trigger, String... targets) {
+        SessionId session =
+                getLedger().findPreferredSession(List.of(), unused -> true).id();
+        Command command =
+                new AttributionCommand.FundCheck(Purpose.BASELINE, List.of(targets), new ChangeId(trigger), session);
+        return ((QueueEvent.BuildFunded) applyCommand(command).get(0)).build();
+    }
+
+    /** Passes a check of every target, and the checks that rules version 2 has funded. */
     void passMainlineChecks() {
+        if (getView().getRulesVersion() >= RulesVersion.V3) {
+            getView().getPendingChanges().stream()
+                    .findFirst()
+                    .ifPresent(change -> fundCheck(change.toString(), ChangeSpec.ALL_TARGETS));
+        }
         getLedger().getChargedBuilds().stream()
                 .filter(build -> build.getKind() == BuildKind.MAINLINE_CHECK)
                 .toList()

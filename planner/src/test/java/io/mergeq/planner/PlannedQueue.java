@@ -22,6 +22,7 @@ import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.planner.attribution.FailureAttribution;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,6 +33,7 @@ public final class PlannedQueue {
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
     private final QueueStateMachine machine = new QueueStateMachine(history);
     private final Policy policy;
+    private final FailureAttribution attribution = new FailureAttribution(getView());
     private Planner planner;
     private long nowMs;
 
@@ -74,6 +76,8 @@ public final class PlannedQueue {
         Transition transition = machine.applyCommand(nowMs, command);
         assertThat(transition.rejection()).as("rejection of %s", command).isNull();
         planner.observeTransition(transition);
+        attribution.observeTransition(transition);
+        attribution.planRound(nowMs).stream().findFirst().ifPresent(this::applyCommand);
         getChargedBuilds(BuildState.RUNNING).stream()
                 .filter(build -> build.getKind() == BuildKind.MAINLINE_CHECK)
                 .findFirst()

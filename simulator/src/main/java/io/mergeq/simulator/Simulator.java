@@ -20,6 +20,7 @@ import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;
+import io.mergeq.planner.attribution.AttributingPlanner;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.metrics.MetricsCollector;
 import io.mergeq.simulator.workload.Workload;
@@ -73,7 +74,7 @@ public final class Simulator {
     private Simulator(Workload workload, Function<QueueView, Planner> createPlanner, Consumer<Transition> listener) {
         this.workload = workload;
         this.metrics = new MetricsCollector(workload);
-        this.planner = createPlanner.apply(queue);
+        this.planner = new AttributingPlanner(queue, createPlanner.apply(queue));
         this.listener = listener;
     }
 
@@ -105,9 +106,7 @@ public final class Simulator {
                 || hasUndecidedChanges()
                 || !queue.getLedger().getChargedBuilds().isEmpty()) {
             long nowMs = loop.getNowMs();
-            long wakeAtMs =
-                    Math.min(planner.getNextRoundAtMs(), queue.getAttribution().getNextTimerAtMs());
-            long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, wakeAtMs));
+            long nextMs = Math.min(loop.getNextTaskAtMs(), Math.max(nowMs + 1, planner.getNextRoundAtMs()));
             if (!hasUndecidedChanges()) {
                 lastProgressAtMs = nextMs;
             } else if (nextMs == Long.MAX_VALUE) {
@@ -121,9 +120,6 @@ public final class Simulator {
             loop.advanceTime(nextMs - nowMs);
             dueControls.forEach(control -> applyCommand(control.toCommand()));
             dueControls.clear();
-            if (queue.getAttribution().getNextTimerAtMs() <= nextMs) {
-                applyCommand(new Command.AdvanceTime());
-            }
             runPlanningRounds();
         }
         return metrics.computeMetrics();

@@ -3,6 +3,7 @@ package io.mergeq.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.planner.PlannerParameters;
+import io.mergeq.planner.Policy;
 import io.mergeq.planner.adaptive.AdaptivePlanner;
 import io.mergeq.simulator.generator.LoadParameter;
 import io.mergeq.simulator.generator.Profile;
@@ -11,6 +12,7 @@ import io.mergeq.simulator.generator.WorkloadGenerator;
 import io.mergeq.simulator.metrics.Metrics;
 import io.mergeq.simulator.workload.Workload;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,24 +32,31 @@ class DefaultPolicyBoundsTest {
         assertThat(longQueueWork).isLessThan(MAX_WORK_PER_BUILD).isLessThan(1.5 * shortQueueWork);
     }
 
+    /** The p99 of one seed moves by a tenth with any change in the order of builds, so the bounds apply to a mean. */
     @ParameterizedTest
-    @CsvSource({"peak, 58", "layered, 60"})
-    void boundsP99OnTwoHours(String profile, double maxP99Min) {
-        Metrics metrics = runWorkload(generateTwoHours(profile));
+    @CsvSource({"peak, 57", "layered, 55"})
+    void boundsP99OnTwoHours(String profile, double maxMeanP99Min) {
+        List<Metrics> runs = LongStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed -> Simulator.runWorkload(
+                        generateTwoHours(profile, seed), queue -> Policy.DEFAULT.createPlanner(queue, List.of())))
+                .toList();
 
-        assertThat(metrics.p99Min()).isLessThan(maxP99Min);
-        assertThat(metrics.falseRejections()).isLessThanOrEqualTo(metrics.changes() / 1_000);
+        assertThat(runs.stream().mapToDouble(Metrics::p99Min).average().orElseThrow())
+                .isLessThan(maxMeanP99Min);
+        assertThat(runs)
+                .allSatisfy(run -> assertThat(run.falseRejections()).isLessThanOrEqualTo(run.changes() / 1_000));
     }
 
     private double measureWorkPerBuild(int changeCount) {
-        Metrics metrics = runWorkload(SingleTargetBurst.createWorkload(generateTwoHours("peak"), changeCount)
+        Metrics metrics = runWorkload(SingleTargetBurst.createWorkload(generateTwoHours("peak", 1), changeCount)
                 .withBudget(100));
         return planner.getWorkCount() / (metrics.buildsPerChange() * changeCount);
     }
 
-    private static Workload generateTwoHours(String profile) {
+    private static Workload generateTwoHours(String profile, long seed) {
         return WorkloadGenerator.generateWorkload(
-                Profile.parseName(profile).getDescription().withValue(LoadParameter.HOURS, 2), 1);
+                Profile.parseName(profile).getDescription().withValue(LoadParameter.HOURS, 2), seed);
     }
 
     private Metrics runWorkload(Workload workload) {

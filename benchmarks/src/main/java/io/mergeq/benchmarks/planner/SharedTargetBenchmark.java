@@ -2,7 +2,6 @@ package io.mergeq.benchmarks.planner;
 
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
-import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
@@ -89,9 +88,6 @@ public final class SharedTargetBenchmark implements Runnable {
     }
 
     private void applyCommand(String step, Command command) {
-        Transition transition = times.measureStep(step, () -> machine.applyCommand(0, command));
-        if (transition.rejection() != null) {
-            throw new IllegalStateException(command + " was rejected: " + transition.rejection());
-        }
+        times.measureCommand(step, machine, command);
     }
 }

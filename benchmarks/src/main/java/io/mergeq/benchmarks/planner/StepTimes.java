@@ -1,5 +1,8 @@
 package io.mergeq.benchmarks.planner;
 
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,6 +22,14 @@ final class StepTimes {
         T result = action.get();
         recordDuration(step, System.nanoTime() - startNs);
         return result;
+    }
+
+    /** Applies {@code command}, which must be accepted. */
+    void measureCommand(String step, QueueStateMachine machine, Command command) {
+        Transition transition = measureStep(step, () -> machine.applyCommand(0, command));
+        if (transition.rejection() != null) {
+            throw new IllegalStateException(command + " was rejected: " + transition.rejection());
+        }
     }
 
     void printSummary(String label) {

@@ -41,7 +41,6 @@ final class SyntheticQueue {
         applyCommand(new Command.OpenSession(SESSION, "worker", budget));
     }
 
-    /** Uses a queue of its own, because a queue in which a build has passed gives slots to checks of the mainline. */
     private static List<ChangeOutcome> landChanges() {
         SyntheticQueue queue = new SyntheticQueue(LANDED_CHANGE_COUNT);
         for (int index = 0; index < LANDED_CHANGE_COUNT; index++) {

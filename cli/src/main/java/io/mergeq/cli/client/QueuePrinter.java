@@ -47,7 +47,8 @@ record QueuePrinter(OutputOptions output, Clock clock) {
         if (outage != null) {
             fields.addRow(
                     "Outage",
-                    "every build has failed for " + TerminalText.formatDuration(clock.millis() - outage.sinceMs())
+                    "builds of unrelated changes have failed for "
+                            + TerminalText.formatDuration(clock.millis() - outage.sinceMs())
                             + ": see 'mergeq logs --build " + outage.build() + "'");
         }
         if (queue.mainline() != null) {

@@ -9,6 +9,7 @@ import io.mergeq.core.Transition;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
+import io.mergeq.planner.attribution.AttributingPlanner;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -32,8 +33,9 @@ public final class PlannerReplica {
     public PlannerReplica(EventLoop plannerLoop, QueueStore store, Policy policy) {
         this.plannerLoop = plannerLoop;
         this.queue = new QueueCopy(store.getHistory());
-        this.planner = new RebuildingPlanner(
-                () -> policy.createPlanner(queue.getView(), queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT)));
+        this.planner = new RebuildingPlanner(() -> new AttributingPlanner(
+                queue.getView(),
+                policy.createPlanner(queue.getView(), queue.getRecentOutcomes(Policy.RECENT_OUTCOME_COUNT))));
         this.follower = new StoreFollower(plannerLoop, store, queue, this::observeTransition, () -> {
             planner.rebuildPlanner();
             requestRound();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
@@ -35,9 +36,11 @@ import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.planner.attribution.FailureAttribution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +75,8 @@ final class LandingFixture implements LandingQueue {
 
     boolean hasOldWorker;
     private final Path directory;
+    private final FailureAttribution attribution = new FailureAttribution(machine.getView());
+    private long nowMs;
 
     private final Mirror workerMirror;
     private final Map<BuildId, String> builtCommits = new HashMap<>();
@@ -156,6 +161,14 @@ final class LandingFixture implements LandingQueue {
     /** Funds a build of each of {@code ids} on all its dependencies, and runs builds until none holds a slot. */
     void runBuilds(String... ids) throws IOException {
         Stream.of(ids).forEach(this::fundBuild);
+        runChargedBuilds();
+        // A failed check is repeated after a backoff.
+        nowMs += Duration.ofMinutes(1).toMillis();
+        applyCommand(new Command.AdvanceTime());
+        runChargedBuilds();
+    }
+
+    private void runChargedBuilds() throws IOException {
         while (!getView().getLedger().getChargedBuilds().isEmpty()) {
             Build build = getView().getLedger().getChargedBuilds().iterator().next();
             boolean running = build.getRecord().state() == BuildState.RUNNING;
@@ -191,7 +204,10 @@ final class LandingFixture implements LandingQueue {
 
     /** Returns the reason for rejecting {@code command}, or null. */
     Rejection.Reason applyCommand(Command command) {
-        Rejection rejection = machine.applyCommand(0, command).rejection();
+        Transition transition = machine.applyCommand(nowMs, command);
+        attribution.observeTransition(transition);
+        attribution.planRound(nowMs).stream().findFirst().ifPresent(this::applyCommand);
+        Rejection rejection = transition.rejection();
         return rejection == null ? null : rejection.reason();
     }
 

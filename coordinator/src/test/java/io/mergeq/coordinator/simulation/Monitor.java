@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 
 /** Passes what the log commits, workers run and clients receive to every invariant. */
 final class Monitor {
+    private static final int MEAN_ENTRIES_PER_RESTORE = 8;
+
     final Observations observed = new Observations();
     private final List<Invariant> invariants = Lists.newArrayList(
             new DurabilityInvariant(observed),
@@ -30,6 +32,11 @@ final class Monitor {
 
     /** Applies each entry at its commit, and never restarts. */
     private final QueueStateMachine reference = new QueueStateMachine(new InMemoryChangeHistory(), RulesVersion.V1);
+
+    private final InMemoryChangeHistory restoredHistory = new InMemoryChangeHistory();
+
+    /** Applies the same entries, and restores its own snapshot far more often than a coordinator restarts. */
+    private QueueStateMachine restored = new QueueStateMachine(restoredHistory, RulesVersion.V1);
 
     private final Hasher logHasher = Hashing.murmur3_128().newHasher();
 
@@ -51,8 +58,17 @@ final class Monitor {
     void recordCommit(ByteString data) {
         logHasher.putBytes(data.toByteArray());
         var entry = CommandBatchCodec.decodeEntry(data.toByteArray());
+        // The entry's hash is random, and leaves the seed's other draws as they are.
+        if (Math.floorMod(
+                        Hashing.murmur3_32_fixed().hashBytes(data.toByteArray()).asInt(), MEAN_ENTRIES_PER_RESTORE)
+                == 0) {
+            restored = QueueStateMachine.restoreSnapshot(restored.createSnapshot(), restoredHistory);
+        }
         for (Command command : entry.commands()) {
             Transition transition = reference.applyCommand(entry.timeMs(), command);
+            if (!restored.applyCommand(entry.timeMs(), command).equals(transition)) {
+                throw new AssertionError("a restored replica diverges at " + command);
+            }
             transition.events().forEach(this::recordEvent);
             checkInvariants(invariant -> invariant.checkTransition(transition));
         }

@@ -23,7 +23,9 @@ public record AttributionCheck(
         /** Whether the mainline has recovered. */
         RECOVERY,
         /** Whether a quarantined worker has recovered. */
-        WORKER_TEST
+        WORKER_TEST,
+        /** Whether a direct push broke its targets. */
+        DIRECT_PUSH
     }
 
     public AttributionCheck {

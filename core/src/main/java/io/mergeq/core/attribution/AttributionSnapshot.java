@@ -22,7 +22,9 @@ public record AttributionSnapshot(
         FailureStreak farmStreak,
         long failedCheckDurationMs,
         long meanPassDurationMs,
-        long nextBaselineAtMs) {
+        long nextBaselineAtMs,
+        List<FailedCheck> failedChecks,
+        List<DirectPush> directPushes) {
     /** The state of a new queue, and of every queue under rules version 1. */
     public static final AttributionSnapshot EMPTY = new AttributionSnapshot(
             List.of(),
@@ -39,7 +41,9 @@ public record AttributionSnapshot(
             FailureStreak.EMPTY,
             0,
             0,
-            0);
+            0,
+            List.of(),
+            List.of());
 
     /** A pending change that needs several passes, or whose failure is deferred. */
     public record Change(

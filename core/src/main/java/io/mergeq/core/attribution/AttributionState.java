@@ -10,6 +10,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -34,48 +35,54 @@ public final class AttributionState implements AttributionView {
     private static final int SAMPLES_PER_SHORT_INTERVAL = 4;
     private static final int MAX_PASS_SAMPLES = 512;
 
-    /** The changes that may have a failure which no check covers. */
+    /** The changes that may have a failure which no check covers. Rules version 2 only. */
     public final Set<ChangeId> uncheckedChanges = new LinkedHashSet<>();
 
-    /** The changes with a deferred failure that may need a confirming build. */
+    /** The changes with a deferred failure that may need a confirming build. Rules version 2 only. */
     public final Set<ChangeId> unconfirmedChanges = new LinkedHashSet<>();
 
     public final Map<BuildId, AttributionCheck> runningChecks = new LinkedHashMap<>();
 
     /** The latest passed checks, oldest first. */
-    final Deque<AttributionCheck> passedChecks = new ArrayDeque<>();
+    public final Deque<AttributionCheck> passedChecks = new ArrayDeque<>();
+
+    /** The latest failed checks that no later check supersedes and that are not yet part of {@link #mainlineFault}. */
+    final Deque<FailedCheck> failedChecks = new ArrayDeque<>();
+
+    /** The unverified direct pushes, oldest first. */
+    public final List<DirectPush> directPushes = new ArrayList<>();
 
     /** A sample of the times at which recently passed builds were funded. */
-    final NavigableSet<Long> passFundingTimesMs = new TreeSet<>();
+    public final NavigableSet<Long> passFundingTimesMs = new TreeSet<>();
 
-    final Map<String, WorkerHealth> workers = new HashMap<>();
+    public final Map<String, WorkerHealth> workers = new HashMap<>();
     public final Map<String, Fault> quarantines = new TreeMap<>();
 
     /** The targets on which checks have failed. One failed check may be a flake. */
     @Nullable
-    Fault mainlineFault;
+    public Fault mainlineFault;
 
     /** Present once further failures have confirmed {@link #mainlineFault}. */
     @Nullable
     public MainlineBreakage breakage;
 
     @Nullable
-    Outage outage;
+    public Outage outage;
 
-    /** The failures on all workers since the latest pass. */
-    FailureStreak farmStreak = FailureStreak.EMPTY;
+    /** The failures on all workers since the latest pass. Rules version 2 only. */
+    public FailureStreak farmStreak = FailureStreak.EMPTY;
 
-    /** How long the latest failed check ran. */
-    long failedCheckDurationMs;
+    /** How long the latest failed check ran. Rules version 2 only. */
+    public long failedCheckDurationMs;
 
     /** The moving average of the durations of passed builds, or 0 before the first. Most intervals scale with it. */
-    long meanPassDurationMs;
+    public long meanPassDurationMs;
 
-    /** Until this time, a busy queue collects failures for one check of all their targets. */
-    long nextBaselineAtMs;
+    /** Until this time, a busy queue collects failures for one check of all their targets. Rules version 2 only. */
+    public long nextBaselineAtMs;
 
     /** Derived after each command, and read only by the leader. A restored queue starts with a timer that is due. */
-    long nextTimerAtMs = Long.MAX_VALUE;
+    public long nextTimerAtMs = Long.MAX_VALUE;
 
     @Override
     public Map<String, Fault> getQuarantines() {
@@ -92,15 +99,63 @@ public final class AttributionState implements AttributionView {
         return nextTimerAtMs;
     }
 
+    @Override
+    public Collection<AttributionCheck> getRunningChecks() {
+        return Collections.unmodifiableCollection(runningChecks.values());
+    }
+
+    @Override
+    public Collection<AttributionCheck> getPassedChecks() {
+        return Collections.unmodifiableCollection(passedChecks);
+    }
+
+    @Override
+    public Collection<FailedCheck> getFailedChecks() {
+        return Collections.unmodifiableCollection(failedChecks);
+    }
+
+    @Override
+    public List<DirectPush> getDirectPushes() {
+        return Collections.unmodifiableList(directPushes);
+    }
+
+    @Override
+    public @Nullable Fault getMainlineFault() {
+        return mainlineFault;
+    }
+
+    @Override
+    public BuildId getLastPassedBuild(String workerName) {
+        return getHealth(workerName).lastPassedBuild();
+    }
+
+    @Override
+    public long getLastPassFundedAtMs() {
+        return passFundingTimesMs.isEmpty() ? Long.MIN_VALUE : passFundingTimesMs.last();
+    }
+
+    @Override
+    public long getMeanPassDurationMs() {
+        return meanPassDurationMs;
+    }
+
+    /** Returns whether {@code nowMs} has reached {@code dueAtMs}, and otherwise sets a timer for it. */
+    public boolean isTimerDue(long nowMs, long dueAtMs) {
+        if (dueAtMs > nowMs) {
+            setTimer(dueAtMs);
+        }
+        return dueAtMs <= nowMs;
+    }
+
     public void setTimer(long dueAtMs) {
         nextTimerAtMs = Math.min(nextTimerAtMs, dueAtMs);
     }
 
-    WorkerHealth getHealth(String workerName) {
+    public WorkerHealth getHealth(String workerName) {
         return workers.getOrDefault(workerName, WorkerHealth.UNKNOWN);
     }
 
-    void recordPassTiming(BuildRecord pass) {
+    public void recordPassTiming(BuildRecord pass) {
         meanPassDurationMs +=
                 (pass.getDurationMs() - meanPassDurationMs) / (meanPassDurationMs == 0 ? 1 : DURATION_WINDOW_BUILDS);
         long timeMs = pass.spec().fundedAtMs();
@@ -113,13 +168,13 @@ public final class AttributionState implements AttributionView {
         }
     }
 
-    /** Returns a time that is short compared with a build. */
-    long getShortIntervalMs() {
+    @Override
+    public long getShortIntervalMs() {
         return meanPassDurationMs / SHORT_INTERVALS_PER_BUILD;
     }
 
     /** Returns whether builds have passed that were funded shortly before and shortly after {@code timeMs}. */
-    boolean wasFarmWorkingAt(long timeMs) {
+    public boolean wasFarmWorkingAt(long timeMs) {
         return hasPassFundedBetween(timeMs - getShortIntervalMs(), timeMs)
                 && hasPassFundedBetween(timeMs, timeMs + getShortIntervalMs());
     }
@@ -132,16 +187,18 @@ public final class AttributionState implements AttributionView {
         return outage != null && outage.pausesFunding();
     }
 
-    boolean hasMainlineFaultOn(List<String> targets) {
+    @Override
+    public boolean hasMainlineFaultOn(List<String> targets) {
         return mainlineFault != null && TargetSet.intersectsSorted(mainlineFault.targets(), targets);
     }
 
+    @Override
     public boolean hasBreakageOn(List<String> targets) {
         return breakage != null && hasMainlineFaultOn(targets);
     }
 
-    /** Returns the checks that have passed or may still pass. */
-    List<AttributionCheck> listUsableChecks() {
+    @Override
+    public List<AttributionCheck> listUsableChecks() {
         return Stream.concat(runningChecks.values().stream(), passedChecks.stream())
                 .toList();
     }
@@ -166,7 +223,9 @@ public final class AttributionState implements AttributionView {
                 farmStreak,
                 failedCheckDurationMs,
                 meanPassDurationMs,
-                nextBaselineAtMs);
+                nextBaselineAtMs,
+                List.copyOf(failedChecks),
+                List.copyOf(directPushes));
     }
 
     /** Restores {@code snapshot} into a {@code queue} that has its changes already. */
@@ -190,6 +249,9 @@ public final class AttributionState implements AttributionView {
         failedCheckDurationMs = snapshot.failedCheckDurationMs();
         meanPassDurationMs = snapshot.meanPassDurationMs();
         nextBaselineAtMs = snapshot.nextBaselineAtMs();
-        nextTimerAtMs = snapshot.equals(AttributionSnapshot.EMPTY) ? Long.MAX_VALUE : 0;
+        failedChecks.addAll(snapshot.failedChecks());
+        directPushes.addAll(snapshot.directPushes());
+        boolean hasTimers = queue.getRulesVersion() == RulesVersion.V2 && !snapshot.equals(AttributionSnapshot.EMPTY);
+        nextTimerAtMs = hasTimers ? 0 : Long.MAX_VALUE;
     }
 }

@@ -1,6 +1,5 @@
 package io.mergeq.core.attribution;
 
-import io.mergeq.core.Internal;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
@@ -15,15 +14,14 @@ import java.util.stream.Stream;
  *
  * @param namedTargets the head's targets that the build names as failed, sorted and distinct
  */
-@Internal
 public record BuildFailure(Build build, List<String> namedTargets) {
     /** The durations of failures with the same cause differ by at most about this factor. */
-    static final int MAX_DURATION_RATIO = 2;
+    public static final int MAX_DURATION_RATIO = 2;
 
     /** Fewer lost builds are usual when workers restart. */
     private static final int MIN_LOST_BUILDS = 3;
 
-    static BuildFailure of(Build build) {
+    public static BuildFailure of(Build build) {
         return new BuildFailure(
                 build,
                 build.getRecord().failedTargets().stream()
@@ -55,25 +53,32 @@ public record BuildFailure(Build build, List<String> namedTargets) {
                 .toList();
     }
 
-    BuildId getId() {
+    public BuildId getId() {
         return build.getId();
     }
 
-    String getWorkerName() {
+    public String getWorkerName() {
         return build.getSpec().workerName();
     }
 
     /** Returns the targets among which the cause lies. */
-    List<String> getTargets() {
+    public List<String> getTargets() {
         return namedTargets.isEmpty() ? build.getHead().getSpec().targets() : namedTargets;
     }
 
-    boolean isCoveredBy(AttributionCheck check) {
+    public boolean isCoveredBy(AttributionCheck check) {
         return check.build().isAfter(getId()) && getTargets().stream().allMatch(check::coversTarget);
     }
 
+    /** Returns the number of failures of {@code change} that were discarded and are still retained. */
+    public static long countDiscardedFailures(PendingChange change) {
+        return change.inconclusiveBuilds.stream()
+                .filter(BuildFailure::hasFailedCommand)
+                .count();
+    }
+
     /** Returns whether both failures name a common target, or neither names any. */
-    boolean hasSameSymptom(BuildFailure other) {
+    public boolean hasSameSymptom(BuildFailure other) {
         return namedTargets.isEmpty()
                 ? other.namedTargets.isEmpty()
                 : TargetSet.intersectsSorted(namedTargets, other.namedTargets);

@@ -2,6 +2,8 @@ package io.mergeq.core.attribution;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
@@ -22,18 +24,24 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just
  * after the failure have passed, the farm was working, and the second failure may precede the check or be a dependent's.
  */
-@Internal
 public final class FailureConfirmation {
     /** With this many failures, two of them need not name a common target. */
     private static final int FAILURES_WITHOUT_COMMON_SYMPTOM = 4;
+
+    /** A build with more dependencies is not searched for one that did not land, which takes a read of the history for each. */
+    private static final int MAX_SEARCHED_DEPENDENCIES = 256;
 
     private final QueueState state;
     private final PendingChange change;
     private final List<BuildFailure> failures;
 
+    /** The failures of the change and of the dependents that included it, once they have been read. */
+    private @Nullable List<BuildFailure> failuresWithChange;
+
     /** A failure, and a later check of its targets. */
     private record Baseline(BuildFailure failure, AttributionCheck check) {}
 
+    @Internal
     public FailureConfirmation(QueueState state, PendingChange change) {
         this.state = state;
         this.change = change;
@@ -47,9 +55,18 @@ public final class FailureConfirmation {
                                 .anyMatch(failure -> isTrustedWorker(failure.getWorkerName(), baseline)));
     }
 
+    /** Returns whether {@link AttributionCommand.ReviewFailure} would fail the change or end its deferral. */
+    public boolean isReviewDue() {
+        if (!change.isFailureDeferred() || (change.isPrioritized() && state.mainline.getIntent() != null)) {
+            return false;
+        }
+        return isConfirmed()
+                || (VerdictRules.findDecidingFailure(change) == null
+                        && !VerdictRules.hasReachedLossLimit(change, state.ledger));
+    }
+
     /** Returns the workers that may run a confirming build, or null if the verdict waits for no such build now. */
-    @Nullable
-    Predicate<String> findConfirmingWorkers() {
+    public @Nullable Predicate<String> findConfirmingWorkers() {
         List<Baseline> baselines = listBaselines(state.attribution.listUsableChecks());
         if (baselines.isEmpty() || baselines.stream().anyMatch(this::isAwaitingResult) || isConfirmed()) {
             return null;
@@ -78,7 +95,17 @@ public final class FailureConfirmation {
 
     /** Returns whether the tree of {@code failure} holds a dependency on its targets that has not landed. */
     private boolean includesOtherSuspect(BuildFailure failure) {
-        return failure.build().getSpec().assumesLanded().listIds(state).stream()
+        Build build = failure.build();
+        if (!build.getRecord().isContradicted()) {
+            // Each included change has landed or is still a dependency.
+            return !change.allDependenciesMatch(dependency -> !build.includesDependency(dependency)
+                    || !TargetSet.intersectsSorted(dependency.getSpec().targets(), failure.getTargets()));
+        }
+        if (state.rulesVersion >= RulesVersion.V3
+                && build.getSpec().assumesLanded().size() > MAX_SEARCHED_DEPENDENCIES) {
+            return true;
+        }
+        return build.getSpec().assumesLanded().listIds(state).stream()
                 .filter(id -> !(state.findVerdict(id) instanceof Verdict.Landed))
                 .map(id -> Objects.requireNonNull(state.findSubmission(id)).spec())
                 .anyMatch(dependency -> TargetSet.intersectsSorted(dependency.targets(), failure.getTargets()));
@@ -96,8 +123,7 @@ public final class FailureConfirmation {
         BuildFailure first = baseline.failure;
         return wasFarmWorking(first)
                 && !isOutlivedByRetry(first)
-                && VerdictRules.streamFailedBuildsWith(change)
-                        .map(BuildFailure::of)
+                && listFailuresWithChange().stream()
                         .anyMatch(second -> !second.equals(first)
                                 && (!second.getWorkerName().equals(first.getWorkerName())
                                         || isOnlyWorker(first.getWorkerName()))
@@ -106,6 +132,15 @@ public final class FailureConfirmation {
                                                 || second.namedTargets().isEmpty())
                                         ? wasFarmWorking(second)
                                         : first.hasSameSymptom(second)));
+    }
+
+    private List<BuildFailure> listFailuresWithChange() {
+        if (failuresWithChange == null) {
+            failuresWithChange = VerdictRules.streamFailedBuildsWith(change)
+                    .map(BuildFailure::of)
+                    .toList();
+        }
+        return failuresWithChange;
     }
 
     private boolean wasFarmWorking(BuildFailure failure) {

@@ -1,4 +1,4 @@
-/** How the queue tells a defective change from a failing worker, an outage or a broken mainline. */
+/** The evidence that a change needs to fail, and the validation of what the leader proposes about other causes of failures. */
 @NullMarked
 package io.mergeq.core.attribution;
 

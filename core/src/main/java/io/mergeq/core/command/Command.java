@@ -28,6 +28,9 @@ public sealed interface Command {
     /** The commands about a git remote, which {@link MainlineCommand} declares. */
     sealed interface RepositoryCommand extends Command permits MainlineCommand {}
 
+    /** The commands about the cause of failed builds, which {@link AttributionCommand} declares. */
+    sealed interface FailureCommand extends Command permits AttributionCommand {}
+
     /** Sets the first budget. It has no effect on a queue that is already initialized. */
     record InitializeQueue(int budget) implements Command {
         @Override

@@ -41,4 +41,6 @@ public interface CommandVisitor<X extends Exception> {
     void visit(Command.Control command) throws X;
 
     void visit(MainlineCommand command) throws X;
+
+    void visit(AttributionCommand command) throws X;
 }

@@ -91,7 +91,7 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         }
     }
 
-    /** Builds a broken mainline again, in case the cause was outside the repository. */
+    /** Builds a broken mainline again, in case the cause was outside the repository. It has no effect from rules version 3 on. */
     record RecheckMainline() implements MainlineCommand {
         @Override
         public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {

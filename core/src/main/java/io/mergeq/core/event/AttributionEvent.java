@@ -53,7 +53,7 @@ public sealed interface AttributionEvent extends QueueEvent.FailureEvent {
         }
     }
 
-    /** The check {@code build} and many builds of unrelated targets failed, with no pass in between. */
+    /** {@code build} and many builds of unrelated changes failed. */
     record OutageBegan(BuildId build) implements AttributionEvent {
         @Override
         public void accept(AttributionEventVisitor visitor) {

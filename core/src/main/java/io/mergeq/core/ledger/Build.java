@@ -76,6 +76,11 @@ public final class Build {
                 && record.cancelReason() != CancelReason.INVALIDATED;
     }
 
+    /** Returns whether this running build has the path that confirms a failure of its head. */
+    public boolean isConfirmation() {
+        return BuildPath.createConfirmation(head).matchesBuild(this);
+    }
+
     private List<PendingChange> listDependencies(SequenceSet sequences) {
         return head.graph == null ? List.of() : head.graph.listChangesAhead(head, sequences);
     }
@@ -89,7 +94,6 @@ public final class Build {
     }
 
     /** Returns whether {@code other}, a build of the same head, made the same assumptions, none of them wrong so far. */
-    @Internal
     public boolean hasSamePath(Build other) {
         return !record.isContradicted()
                 && !other.record.isContradicted()

@@ -8,7 +8,7 @@ public enum BuildKind {
     HEDGE,
     /** The head, its stack ancestors and any subset of its other dependencies. It gives evidence and never lands a change. */
     PROBE,
-    /** The mainline alone. The state machine funds it, and its head is no pending change. */
+    /** The mainline alone. Its head is no pending change. */
     MAINLINE_CHECK;
 
     public static final int MAX_HEDGES = 4;

@@ -44,12 +44,9 @@ public final class BuildManager {
         chargeBuild(head, path, state.ledger.chooseSession(getAvoidedWorkers(head, findSamePathBuilds(head, path))));
     }
 
-    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. No dependency affects its target. */
+    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. */
     public void fundConfirmation(PendingChange head, WorkerSession session) {
-        BuildPath path = new BuildPath(
-                head.hasDependencies() ? BuildKind.PROBE : BuildKind.SPECULATIVE,
-                head.getPendingAncestors(),
-                List.of());
+        BuildPath path = BuildPath.createConfirmation(head);
         if (head.runningBuilds.stream().noneMatch(path::matchesBuild)) {
             chargeBuild(head, path, session);
         }
@@ -61,26 +58,19 @@ public final class BuildManager {
 
     public void preemptBuild(BuildId id) throws CommandRejectedException {
         Build build = requireChargedBuild(id);
-        if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+        boolean isCheck = build.getKind() == BuildKind.MAINLINE_CHECK;
+        if (isCheck && state.rulesVersion < RulesVersion.V3) {
             throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
         }
         requirePlannedChange(build.getHead());
-        if (state.ledger.isFundingPaused()) {
+        if (state.ledger.isFundingPaused() && !isCheck) {
             throw new CommandRejectedException(NO_FREE_SLOT, "no build can replace build " + id + " during an outage");
         }
         requestCancel(build, CancelReason.PREEMPTED);
     }
 
-    /** Discards the failures of all pending changes that {@code filter} selects. */
-    public void discardFailures(Predicate<BuildFailure> filter) {
-        state.getPendingChanges().forEach(head -> discardFailures(head, filter));
-    }
-
-    public void discardFailures(PendingChange head, Predicate<BuildFailure> filter) {
-        List<Build> failedBuilds = BuildFailure.listFailures(head).stream()
-                .filter(filter)
-                .map(BuildFailure::build)
-                .toList();
+    /** Makes the finished {@code failedBuilds} of {@code head} count for nothing. */
+    public void discardFailures(PendingChange head, List<Build> failedBuilds) {
         if (failedBuilds.isEmpty()) {
             return;
         }

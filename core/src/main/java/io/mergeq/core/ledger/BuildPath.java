@@ -23,6 +23,14 @@ import java.util.TreeSet;
 record BuildPath(BuildKind kind, List<PendingChange> included, List<PendingChange> omitted) {
     static final BuildPath MAINLINE_CHECK = new BuildPath(BuildKind.MAINLINE_CHECK, List.of(), List.of());
 
+    /** Returns the path that repeats a matching failure of {@code head}. No dependency affects the failed target. */
+    static BuildPath createConfirmation(PendingChange head) {
+        return new BuildPath(
+                head.hasDependencies() ? BuildKind.PROBE : BuildKind.SPECULATIVE,
+                head.getPendingAncestors(),
+                List.of());
+    }
+
     static BuildPath resolveCommand(QueueState state, PendingChange head, Command.FundBuild command)
             throws CommandRejectedException {
         return command.kind() == BuildKind.PROBE

@@ -7,13 +7,14 @@ import static io.mergeq.core.command.Rejection.Reason.UNKNOWN_SESSION;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.attribution.FailureAttributor;
+import io.mergeq.core.attribution.Attributor;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.VerdictManager;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Applies the lifecycle of worker sessions and their build reports. */
 @Internal
@@ -24,10 +25,10 @@ public final class SessionManager {
     private final QueueState state;
     private final BuildManager builds;
     private final VerdictManager verdicts;
-    private final FailureAttributor attributor;
+    private final Supplier<Attributor> attributor;
 
     public SessionManager(
-            QueueState state, BuildManager builds, VerdictManager verdicts, FailureAttributor attributor) {
+            QueueState state, BuildManager builds, VerdictManager verdicts, Supplier<Attributor> attributor) {
         this.state = state;
         this.builds = builds;
         this.verdicts = verdicts;
@@ -104,10 +105,10 @@ public final class SessionManager {
                 BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
         for (Build build : state.ledger.getSessionBuilds(id)) {
             finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs);
-            attributor.recordResult(build, /* isWorkerError= */ false);
+            attributor.get().recordResult(build, /* isWorkerError= */ false);
         }
         state.ledger.removeSession(id);
-        attributor.recordSessionClosed(session.workerName());
+        attributor.get().recordSessionClosed(session.workerName());
         state.events.add(new QueueEvent.SessionClosed(session));
     }
 
@@ -122,7 +123,7 @@ public final class SessionManager {
                 ? command.report()
                 : command.report().withHints(List.of());
         finishBuild(build, report, command.report().result() != BuildResult.CANCELLED);
-        attributor.recordResult(build, command.report().result() == BuildResult.LOST);
+        attributor.get().recordResult(build, command.report().result() == BuildResult.LOST);
     }
 
     private void finishBuild(Build build, BuildReport report, boolean mayBeCausedByBuild) {

@@ -61,7 +61,7 @@ public final class SlotLedger {
         return fundingPaused;
     }
 
-    @Internal
+    /** Returns the number of slots that the budget still allows, whether or not a worker has them. */
     public int countUnusedBudget() {
         return sessions.containsKey(SessionId.PREVIOUS_EPOCH) ? 0 : getEffectiveBudget() - chargedBuilds.size();
     }
@@ -113,17 +113,16 @@ public final class SlotLedger {
     }
 
     /** Returns whether {@code session} gets new builds when it has a free slot. */
-    @Internal
     public boolean acceptsBuilds(WorkerSession session) {
         return acceptsChecks(session) && !quarantinedWorkers.contains(session.workerName());
     }
 
-    private boolean acceptsChecks(WorkerSession session) {
+    /** Like {@link #acceptsBuilds}, also for a quarantined worker. */
+    public boolean acceptsChecks(WorkerSession session) {
         return !session.suspected() && !drainedWorkers.contains(session.workerName());
     }
 
     /** Returns whether a session that {@linkplain #acceptsBuilds accepts builds} has one of {@code workerNames}. */
-    @Internal
     public boolean hasActiveWorker(Predicate<String> workerNames) {
         return streamActiveSessions().map(WorkerSession::workerName).anyMatch(workerNames);
     }
@@ -184,32 +183,31 @@ public final class SlotLedger {
 
     /**
      * Returns an available session of the first of {@code preferredWorkers} that has an active worker, or else of any worker.
-     * Returns null while those workers are busy.
+     * Returns null while those workers are busy, or {@code filter} rejects their sessions.
      */
-    @Nullable
-    @Internal
-    public WorkerSession findFreeSession(List<Predicate<String>> preferredWorkers) {
+    public @Nullable WorkerSession findPreferredSession(
+            List<Predicate<String>> preferredWorkers, Predicate<WorkerSession> filter) {
         Predicate<String> workerNames = preferredWorkers.stream()
                 .filter(this::hasActiveWorker)
                 .findFirst()
                 .orElse(name -> true);
         return availableSessions.stream()
                 .map(slots -> slots.session)
-                .filter(session -> workerNames.test(session.workerName()))
+                .filter(session -> workerNames.test(session.workerName()) && filter.test(session))
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns a session of the quarantined worker {@code workerName} that can run a check now. */
-    @Nullable
-    @Internal
-    public WorkerSession findQuarantinedSession(String workerName) {
+    /** Returns the sessions on which a check can test the quarantined worker {@code workerName} now. */
+    public Stream<WorkerSession> streamTestSessions(String workerName) {
         return sessions.values().stream()
                 .filter(slots -> slots.getFreeCount() > 0)
                 .map(slots -> slots.session)
-                .filter(session -> session.workerName().equals(workerName) && acceptsChecks(session))
-                .findFirst()
-                .orElse(null);
+                .filter(session -> session.workerName().equals(workerName) && acceptsChecks(session));
+    }
+
+    public int countFreeSlots(WorkerSession session) {
+        return Objects.requireNonNull(sessions.get(session.id())).getFreeCount();
     }
 
     @Internal

@@ -7,6 +7,7 @@ import static io.mergeq.core.command.Rejection.Reason.STALE_MAINLINE;
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.Attributor;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.MainlineCommandVisitor;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies landing intents, and the moves of the mainline that others make. At most one intent is open. */
@@ -39,15 +41,16 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     private final BuildManager builds;
     private final VerdictManager verdicts;
     private final HoldManager holds;
-    private final MainlineChecker checker;
+    private final Supplier<Attributor> attributor;
 
-    public LandingManager(QueueState state, BuildManager builds, VerdictManager verdicts, MainlineChecker checker) {
+    public LandingManager(
+            QueueState state, BuildManager builds, VerdictManager verdicts, Supplier<Attributor> attributor) {
         this.state = state;
         this.mainline = state.mainline;
         this.builds = builds;
         this.verdicts = verdicts;
         this.holds = verdicts.getHolds();
-        this.checker = checker;
+        this.attributor = attributor;
     }
 
     @Override
@@ -102,9 +105,7 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
 
     @Override
     public void visit(MainlineCommand.RecheckMainline recheck) throws CommandRejectedException {
-        if (mainline.check == null) {
-            checker.requestRecheck();
-        }
+        attributor.get().requestRecheck();
     }
 
     private void beginLanding(LandingIntent intent) throws CommandRejectedException {
@@ -141,9 +142,7 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
         PendingChange change = state.findUndecidedChange(member.change());
         if (change != null && change.pendingParent == null && !holds.hasHeldParent(change)) {
             Build pass = withoutBuild ? null : VerdictRules.findEligiblePass(change);
-            if (!mainline.isVerified()) {
-                mainline.modifiedTargets.addAll(change.getSpec().targets());
-            }
+            attributor.get().recordLanding(change);
             verdicts.resolveChange(
                     change,
                     new Verdict.Landed(
@@ -176,7 +175,7 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
         }
         state.events.add(new MainlineEvent.MainlineUpdated(update));
         update.landedChanges().forEach(member -> landChange(member, command.landsWithoutBuild()));
-        checker.recordDirectPush(update.targets());
+        attributor.get().recordDirectPush(update.targets());
 
         TargetSet affectedTargets = TargetSet.of(update.targets());
         for (PendingChange change : List.copyOf(state.graph.getChanges())) {

@@ -20,21 +20,23 @@ public final class MainlineState implements MainlineView {
     /** The targets of the direct pushes that no passed check includes. */
     public final TargetSet unverifiedTargets = new TargetSet();
 
+    // Only rules versions 1 and 2 use the next five fields and breakage.
+
     /** The targets of the direct pushes since the latest check was funded. */
-    final TargetSet pushedTargets = new TargetSet();
+    public final TargetSet pushedTargets = new TargetSet();
 
     /** The targets of the direct pushes and landings since the latest check was funded. */
-    final TargetSet modifiedTargets = new TargetSet();
+    public final TargetSet modifiedTargets = new TargetSet();
 
     /** The check that holds a slot. */
     @Nullable
     public Build check;
 
     /** The number of consecutive failed checks. */
-    int failedCheckCount;
+    public int failedCheckCount;
 
     /** The sequence of the first change that was accepted after the oldest unverified push. */
-    long firstCandidateFixSequence;
+    public long firstCandidateFixSequence;
 
     public final AnalysisConflicts analysisConflicts = new AnalysisConflicts();
 

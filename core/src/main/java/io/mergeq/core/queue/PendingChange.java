@@ -2,6 +2,7 @@ package io.mergeq.core.queue;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.attribution.DeferredFailure;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
@@ -144,7 +145,7 @@ public final class PendingChange {
         return holdReason;
     }
 
-    /** Returns whether the state machine is confirming a failure of this change. It then funds the change's builds itself. */
+    /** Returns whether a failure of this change waits for its {@link FailureConfirmation}. It then gets only confirming builds. */
     public boolean isFailureDeferred() {
         return deferredFailure != null;
     }

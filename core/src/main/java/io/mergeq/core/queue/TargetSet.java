@@ -1,13 +1,11 @@
 package io.mergeq.core.queue;
 
-import io.mergeq.core.Internal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** A mutable set of targets, in which {@link ChangeSpec#ALL_TARGETS} stands for every target. */
-@Internal
 public final class TargetSet {
     private final Set<String> targets = new TreeSet<>();
 

@@ -6,7 +6,6 @@ import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.DeferredFailure;
-import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.Rejection;
@@ -17,7 +16,7 @@ import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.CancelReason;
-import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.legacy.LegacyVerdicts;
 import io.mergeq.core.mainline.QueueMode;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +65,14 @@ public final class VerdictManager {
             throw new CommandRejectedException(
                     INSUFFICIENT_EVIDENCE, "change " + change + " has no confirmed failure whose assumptions held");
         }
-        resolveOrHoldChange(change, verdict);
+        applyVerdict(change, verdict, /* isProposed= */ true);
+    }
+
+    /** Fails {@code change} if its deferred failure is confirmed, and ends the deferral if no verdict is due any more. */
+    public void reviewFailure(PendingChange change) {
+        if (change.isFailureDeferred()) {
+            evaluateChange(change, /* isProposed= */ true);
+        }
     }
 
     public void requirePasses(Command.RequirePasses command) throws CommandRejectedException {
@@ -105,12 +111,16 @@ public final class VerdictManager {
     /** Resolves, in queue order, every scheduled change whose verdict is due, and then its dependents. */
     private void resolveDueChanges() {
         for (PendingChange change = worklist.pollFirst(); change != null; change = worklist.pollFirst()) {
-            Verdict verdict = change.resolved ? null : findDueVerdict(change);
-            if (verdict != null) {
-                resolveOrHoldChange(change, verdict);
-            } else {
-                change.deferredFailure = null;
-            }
+            evaluateChange(change, /* isProposed= */ false);
+        }
+    }
+
+    private void evaluateChange(PendingChange change, boolean isProposed) {
+        Verdict verdict = change.resolved ? null : findDueVerdict(change);
+        if (verdict != null) {
+            applyVerdict(change, verdict, isProposed);
+        } else {
+            change.deferredFailure = null;
         }
     }
 
@@ -155,26 +165,46 @@ public final class VerdictManager {
                 .forEach(this::scheduleEvaluation);
     }
 
-    /** Holds {@code change} if a direct push may be the cause of its failure, and defers the failure if anything else may. */
-    private void resolveOrHoldChange(PendingChange change, Verdict verdict) {
+    /**
+     * Failed or lost builds fail a change only if the leader proposes it, so that the leader can first discard the failures
+     * that have another cause. Until then, and until the evidence confirms it, the failure is deferred.
+     */
+    private void applyVerdict(PendingChange change, Verdict verdict, boolean isProposed) {
         if (!(verdict instanceof Verdict.Failed failed)
                 || (failed.reason() != FailureReason.BUILD_FAILED && failed.reason() != FailureReason.BUILDS_LOST)) {
             resolveChange(change, verdict);
-        } else if (state.mainline.unverifiedTargets.intersects(
-                List.of(Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS)))) {
-            holds.holdChange(
-                    change,
-                    state.mainline.breakage == null ? HoldReason.MAINLINE_UNVERIFIED : HoldReason.MAINLINE_BROKEN);
-        } else if (MoveManager.mayLackPrerequisite(change, verdict)) {
-            moves.clearPriority(change);
-        } else if (state.rulesVersion < RulesVersion.V2 || new FailureConfirmation(state, change).isConfirmed()) {
+        } else if (state.rulesVersion < RulesVersion.V3) {
+            LegacyVerdicts.applyBuildFailure(state, this, change, failed);
+        } else if (restoreOrderForPrerequisite(change, failed)) {
+            // The move waits for the open intent. Without a deferral, a planner would propose the failure in every
+            // round.
+            if (state.mainline.intent != null) {
+                deferFailure(change, failed);
+            }
+        } else if (isProposed && state.getFailureConfirmation(change).isConfirmed()) {
             resolveChange(change, verdict);
-        } else if (!change.isFailureDeferred()) {
-            change.deferredFailure = new DeferredFailure(failed.conflictsWith(), failed.conflictCandidates());
-            state.attribution.uncheckedChanges.add(change.getId());
-            state.attribution.unconfirmedChanges.add(change.getId());
-            state.events.add(new AttributionEvent.FailureDeferred(change.getId()));
+        } else {
+            deferFailure(change, failed);
         }
+    }
+
+    /** Returns whether {@code change} moves back instead of failing, because it may need a change that it has passed. */
+    public boolean restoreOrderForPrerequisite(PendingChange change, Verdict.Failed failed) {
+        boolean mayLackPrerequisite = MoveManager.mayLackPrerequisite(change, failed);
+        if (mayLackPrerequisite) {
+            moves.clearPriority(change);
+        }
+        return mayLackPrerequisite;
+    }
+
+    /** Returns false if the failure was already deferred. */
+    public boolean deferFailure(PendingChange change, Verdict.Failed failed) {
+        if (change.isFailureDeferred()) {
+            return false;
+        }
+        change.deferredFailure = new DeferredFailure(failed.conflictsWith(), failed.conflictCandidates());
+        state.events.add(new AttributionEvent.FailureDeferred(change.getId()));
+        return true;
     }
 
     private @Nullable Verdict findDueVerdict(PendingChange change) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Pure functions that decide whether a pending change may land or fail. */
 public final class VerdictRules {
-    /** After this many matching failures with no pass in between, a change fails without the planner's proposal. */
+    /** After this many matching failures with no pass in between, a change's failure is due without a policy's proposal. */
     public static final int MAX_MATCHING_FAILURES = 8;
 
     /** After this many matching builds are lost while other builds complete, a change fails. */
@@ -116,7 +116,8 @@ public final class VerdictRules {
     }
 
     /** Like {@link #findConfirmedFailure}, also for a deferred failure. */
-    static @Nullable MatchingFailure findDecidingFailure(PendingChange change) {
+    @Internal
+    public static @Nullable MatchingFailure findDecidingFailure(PendingChange change) {
         List<MatchingFailure> failures = findMatchingFailures(change);
         for (int index = failures.size() - 1; index >= 0; index--) {
             MatchingFailure failure = failures.get(index);

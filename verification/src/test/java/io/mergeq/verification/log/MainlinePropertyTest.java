@@ -7,6 +7,7 @@ import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -15,8 +16,10 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.MoveLimit;
+import io.mergeq.planner.attribution.FailureAttribution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,7 @@ class MainlinePropertyTest {
     private final TransitionConverter converter = new TransitionConverter();
     private final HistoryChecker checker = HistoryChecker.forCluster(0);
     private final Map<BuildId, BuildRequest> requestsAtFunding = new HashMap<>();
+    private final FailureAttribution attribution = new FailureAttribution(queue);
     private QueueStateMachine replica = new QueueStateMachine(replicaHistory);
 
     static LongStream listSeeds() {
@@ -55,6 +59,8 @@ class MainlinePropertyTest {
         applyCommand(commands.createCompletion());
         applyCommand(commands.createFixingPush());
         for (int round = 0; round < 4; round++) {
+            // The backoff of checks elapses.
+            applyCommand(new Command.SetChangeUrgent(new ChangeId("c0"), false, "admin"));
             List.copyOf(queue.getPendingChanges()).forEach(change -> {
                 applyCommand(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
                 passAllBuilds();
@@ -72,7 +78,7 @@ class MainlinePropertyTest {
         }
     }
 
-    private void applyCommand(Command command) {
+    private Rejection applyCommand(Command command) {
         replica = QueueStateMachine.restoreSnapshot(replica.createSnapshot(), replicaHistory);
         Transition transition = machine.applyCommand(
                 queue.getTimeMs() + (command instanceof Command.SetChangeUrgent ? MoveLimit.ROUND_DURATION_MS : 1),
@@ -85,5 +91,12 @@ class MainlinePropertyTest {
                 assertThat(request).isEqualTo(requestsAtFunding.computeIfAbsent(build.getId(), id -> request));
             }
         }
+        attribution.observeTransition(transition);
+        attribution.planRound(queue.getTimeMs()).stream()
+                .findFirst()
+                .ifPresent(proposal -> assertThat(applyCommand(proposal))
+                        .as("rejection of %s", proposal)
+                        .isNull());
+        return transition.rejection();
     }
 }

@@ -9,8 +9,10 @@ import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -18,6 +20,8 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalChange;
@@ -25,9 +29,11 @@ import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.loop.VirtualEventLoop;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.Policy;
+import io.mergeq.planner.attribution.AttributingPlanner;
 import io.mergeq.protocol.storage.EventCodec;
 import io.mergeq.protocol.storage.SnapshotCodec;
 import java.io.ByteArrayOutputStream;
@@ -51,6 +57,8 @@ final class VirtualFarm {
     static final Result FAST_FAILURE = new Result(BuildReport.of(BuildResult.FAILED), Duration.ofSeconds(5));
     static final Result INFRASTRUCTURE_ERROR = new Result(BuildReport.of(BuildResult.LOST), Duration.ofSeconds(5));
 
+    private static final int MAX_ROUNDS_PER_SECOND = 20;
+
     record Result(BuildReport report, Duration duration) {}
 
     /** A build as it starts. {@code tree} holds the ids of its changes, the landed ones included. */
@@ -58,26 +66,54 @@ final class VirtualFarm {
 
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    private final QueueStateMachine machine = new QueueStateMachine(history);
-    final QueueView queue = machine.getView();
+    private final QueueStateMachine machine;
+    final QueueView queue;
     private final InMemoryChangeHistory replicaHistory = new InMemoryChangeHistory();
     private final HistoryChecker checker = HistoryChecker.forCluster(0);
     private final TransitionConverter converter = new TransitionConverter();
     private final List<LogEvent> events = new ArrayList<>();
-    private final Planner planner;
-    private QueueStateMachine replica = new QueueStateMachine(replicaHistory);
+    private final Policy policy;
+    private Planner planner;
+    private QueueStateMachine replica;
+    private boolean completesPushes = true;
     private boolean oneBuildWorkers;
     private Function<Run, Result> model = run -> PASS;
 
     /** Creates the workers {@code worker-0}, {@code worker-1} and so on, and a budget of all their slots. */
     VirtualFarm(Policy policy, int workerCount, int slotCount) {
-        planner = policy.createPlanner(queue, List.of());
+        this(policy, workerCount, slotCount, RulesVersion.LATEST);
+    }
+
+    VirtualFarm(Policy policy, int workerCount, int slotCount, int rulesVersion) {
+        this.policy = policy;
+        machine = new QueueStateMachine(history, rulesVersion);
+        replica = new QueueStateMachine(replicaHistory, rulesVersion);
+        queue = machine.getView();
+        replacePlanner();
         applyCommand(new Command.InitializeQueue(workerCount * slotCount));
         IntStream.range(0, workerCount).forEach(index -> addWorker("worker-" + index, slotCount));
     }
 
     static Result createFailure(String... failedTargets) {
         return new Result(new BuildReport(BuildResult.FAILED, List.of(failedTargets), ""), BUILD_DURATION);
+    }
+
+    /** Rebuilds the planner from replicated state, as a coordinator does that has restored a snapshot. */
+    void replacePlanner() {
+        planner = new AttributingPlanner(queue, policy.createPlanner(queue, List.of()));
+    }
+
+    /** Records a push that affects {@code targets}. The first call gives the queue a repository. */
+    void pushDirectly(String... targets) {
+        String commit = "push-" + events.size();
+        MainlineUpdate update = new MainlineUpdate(
+                queue.getMainline().getCommit(), commit, false, List.of(targets), false, List.of(), List.of());
+        applyCommand(new MainlineCommand.UpdateMainline(update, queue.getNextSequence()));
+    }
+
+    /** Sets whether the push of a landing intent completes or hangs. */
+    void setCompletesPushes(boolean completes) {
+        completesPushes = completes;
     }
 
     void setModel(Function<Run, Result> newModel) {
@@ -100,12 +136,23 @@ final class VirtualFarm {
     }
 
     void runMinutes(int minuteCount) {
-        long endMs = loop.getNowMs() + Duration.ofMinutes(minuteCount).toMillis();
+        runSeconds(60 * minuteCount);
+    }
+
+    void runSeconds(int secondCount) {
+        long endMs = loop.getNowMs() + 1_000L * secondCount;
         while (loop.getNowMs() < endMs) {
             if (queue.getAttribution().getNextTimerAtMs() <= loop.getNowMs()) {
                 applyCommand(new Command.AdvanceTime());
             }
-            planner.planRound(loop.getNowMs()).forEach(this::applyCommand);
+            for (int round = 0; round < MAX_ROUNDS_PER_SECOND; round++) {
+                List<Command> commands = planner.planRound(loop.getNowMs());
+                commands.forEach(this::applyCommand);
+                if (commands.isEmpty()) {
+                    break;
+                }
+            }
+            landChanges();
             loop.advanceTime(1_000);
         }
         assertThat(checker.getReport().violation()).isNull();
@@ -128,7 +175,22 @@ final class VirtualFarm {
         oneBuildWorkers = true;
     }
 
-    private void applyCommand(Command command) {
+    private void landChanges() {
+        String commit = queue.getMainline().getCommit();
+        if (commit != null && queue.getMainline().getIntent() == null) {
+            List<LandingIntent.Member> members = VerdictRules.findLandableChanges(queue, Integer.MAX_VALUE).stream()
+                    .map(change -> new LandingIntent.Member(change.getId(), "commit-" + change))
+                    .toList();
+            if (!members.isEmpty()) {
+                applyCommand(new MainlineCommand.BeginLanding(new LandingIntent("intent", commit, "", 0, members)));
+            }
+        }
+        if (completesPushes && queue.getMainline().getIntent() != null) {
+            applyCommand(new MainlineCommand.CompleteLanding("intent"));
+        }
+    }
+
+    void applyCommand(Command command) {
         Transition transition = machine.applyCommand(loop.getNowMs(), command);
         replica = QueueStateMachine.restoreSnapshot(copyThroughCodec(replica.createSnapshot()), replicaHistory);
         assertThat(replica.applyCommand(loop.getNowMs(), command)).isEqualTo(transition);

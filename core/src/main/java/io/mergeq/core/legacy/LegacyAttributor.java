@@ -1,8 +1,13 @@
-package io.mergeq.core.attribution;
+package io.mergeq.core.legacy;
 
 import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.AttributionState;
+import io.mergeq.core.attribution.Attributor;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildManager;
@@ -11,16 +16,17 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictManager;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a defective change from a failing worker, an outage and a broken mainline. It passes each result to
  * {@link WorkerQuarantine} and {@link MainlineFaultTracker}, and has {@link CheckScheduler} fund the builds that
- * {@link FailureConfirmation} requires. Only the latter decides verdicts; the others save time and slots. Nothing here acts
+ * {@link FailureConfirmation} requires. Only the latter decides verdicts; the others save time and slots. Only {@link MainlineChecker} acts
  * under {@link RulesVersion#V1}.
  */
 @Internal
-public final class FailureAttributor {
+public final class LegacyAttributor implements Attributor {
     /** A failure whose check has been dropped gets another. */
     private static final int MAX_PASSED_CHECKS = 64;
 
@@ -30,17 +36,19 @@ public final class FailureAttributor {
     private final CheckScheduler scheduler;
     private final WorkerQuarantine quarantine;
     private final MainlineFaultTracker faults;
+    private final MainlineChecker checker;
 
-    public FailureAttributor(QueueState state, BuildManager builds, VerdictManager verdicts) {
+    public LegacyAttributor(QueueState state, BuildManager builds, VerdictManager verdicts) {
         this.state = state;
         this.attribution = state.attribution;
         this.verdicts = verdicts;
         this.scheduler = new CheckScheduler(state, builds);
         this.quarantine = new WorkerQuarantine(state, builds);
         this.faults = new MainlineFaultTracker(state, builds, verdicts.getHolds());
+        this.checker = new MainlineChecker(state, builds, verdicts.getHolds());
     }
 
-    /** Learns from the finished {@code build}. {@code isWorkerError} says whether its worker reported it as lost. */
+    @Override
     public void recordResult(Build build, boolean isWorkerError) {
         if (state.rulesVersion < RulesVersion.V2) {
             return;
@@ -60,6 +68,7 @@ public final class FailureAttributor {
         }
     }
 
+    @Override
     public void recordSessionClosed(String workerName) {
         if (state.ledger.getSessions().stream()
                 .noneMatch(session -> session.workerName().equals(workerName))) {
@@ -67,8 +76,33 @@ public final class FailureAttributor {
         }
     }
 
-    /** Funds the checks and confirming builds that are due, and sets the next timer. It ends every transition. */
-    public void fundDueBuilds() {
+    @Override
+    public void recordDirectPush(List<String> targets) {
+        checker.recordDirectPush(targets);
+    }
+
+    @Override
+    public void recordLanding(PendingChange change) {
+        checker.recordLanding(change);
+    }
+
+    @Override
+    public void requestRecheck() {
+        if (state.mainline.check == null) {
+            checker.requestRecheck();
+        }
+    }
+
+    @Override
+    public void completeTransition() {
+        checker.concludeFinishedCheck();
+        verdicts.evaluateScheduledChanges();
+        checker.fundDueCheck();
+        fundDueBuilds();
+    }
+
+    /** Funds the checks and confirming builds that are due, and sets the next timer. */
+    private void fundDueBuilds() {
         attribution.nextTimerAtMs = Long.MAX_VALUE;
         scheduler.fundDueChecks();
         faults.updateFundingPause();
@@ -109,7 +143,7 @@ public final class FailureAttributor {
         }
         quarantine.recordFailure(
                 failure, check == null ? failure.build().getSpec().head() : check.trigger());
-        quarantine.reinstateExoneratedWorkers();
+        quarantine.reinstateHealthyWorkers();
     }
 
     private void scheduleReview(PendingChange change) {

@@ -1,6 +1,12 @@
-package io.mergeq.core.attribution;
+package io.mergeq.core.legacy;
 
 import io.mergeq.core.QueueState;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.AttributionState;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.FailureStreak;
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.Build;
@@ -56,7 +62,7 @@ final class MainlineFaultTracker {
 
     void recordFailure(BuildFailure failure) {
         if (attribution.isFundingPaused()) {
-            builds.discardFailures(failure.build().getHead(), this::isOutageFailure);
+            Faults.discardFailures(builds, List.of(failure.build().getHead()), this::isOutageFailure);
         }
         if (attribution.farmStreak.score() < OUTAGE_SCORE) {
             attribution.farmStreak = attribution.farmStreak.withFailure(failure.getTargets(), 1);
@@ -71,7 +77,7 @@ final class MainlineFaultTracker {
             setOutage(new Outage(state.timeMs, breakage.build(), /* pausesFunding= */ true));
             attribution.workers.replaceAll((name, health) -> health.withStreak(FailureStreak.EMPTY));
             state.events.add(new AttributionEvent.OutageBegan(breakage.build()));
-            builds.discardFailures(this::isOutageFailure);
+            Faults.discardFailures(builds, state.getPendingChanges(), this::isOutageFailure);
         }
     }
 
@@ -83,8 +89,11 @@ final class MainlineFaultTracker {
         if (attribution.breakage != null) {
             state.events.add(new MainlineEvent.MainlineVerified(check.build()));
         }
-        builds.discardFailures(failure ->
-                check.build().isAfter(failure.getId()) && attribution.hasMainlineFaultOn(failure.getTargets()));
+        Faults.discardFailures(
+                builds,
+                state.getPendingChanges(),
+                failure ->
+                        check.build().isAfter(failure.getId()) && attribution.hasMainlineFaultOn(failure.getTargets()));
         if (attribution.outage != null) {
             endOutage();
         }
@@ -109,7 +118,8 @@ final class MainlineFaultTracker {
                     .toList());
         }
         BuildSpec build = failure.build().getSpec();
-        attribution.mainlineFault = Fault.of(previous, build, targets.toList(), check.trigger(), state.timeMs);
+        attribution.mainlineFault =
+                Faults.createFault(previous, build, targets.toList(), check.trigger(), state.timeMs);
         attribution.failedCheckDurationMs = failure.build().getRecord().getDurationMs();
         if (attribution.breakage == null && !isRepeated && !isCorroborated(failure)) {
             return;
@@ -135,10 +145,11 @@ final class MainlineFaultTracker {
         }
         long minAgeMs = Math.max(getMaxOutageFailureMs(), attribution.getShortIntervalMs());
         if (attribution.runningChecks.values().stream()
-                .anyMatch(check ->
-                        check.build().isAfter(fault.build()) && state.isTimerDue(check.fundedAtMs() + minAgeMs))) {
+                .anyMatch(check -> check.build().isAfter(fault.build())
+                        && attribution.isTimerDue(state.timeMs, check.fundedAtMs() + minAgeMs))) {
             endOutage();
-        } else if (state.isTimerDue(outage.sinceMs() + MAX_PAUSE_BUILD_DURATIONS * attribution.meanPassDurationMs)) {
+        } else if (attribution.isTimerDue(
+                state.timeMs, outage.sinceMs() + MAX_PAUSE_BUILD_DURATIONS * attribution.meanPassDurationMs)) {
             setOutage(new Outage(outage.sinceMs(), outage.build(), /* pausesFunding= */ false));
         }
     }

@@ -1,6 +1,11 @@
-package io.mergeq.core.attribution;
+package io.mergeq.core.legacy;
 
 import io.mergeq.core.QueueState;
+import io.mergeq.core.attribution.AttributionState;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.FailureStreak;
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.attribution.WorkerHealth;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -57,7 +62,7 @@ final class WorkerQuarantine {
     void recordFailure(BuildFailure failure, ChangeId trigger) {
         String workerName = failure.getWorkerName();
         if (attribution.quarantines.containsKey(workerName)) {
-            builds.discardFailures(failure.build().getHead(), failure::equals);
+            Faults.discardFailures(builds, List.of(failure.build().getHead()), failure::equals);
             return;
         }
         if (attribution.outage != null || attribution.hasBreakageOn(failure.getTargets())) {
@@ -76,11 +81,12 @@ final class WorkerQuarantine {
     void scheduleTest(Build test) {
         attribution.quarantines.computeIfPresent(
                 test.getSpec().workerName(),
-                (name, fault) -> Fault.of(fault, test.getSpec(), fault.targets(), fault.trigger(), state.timeMs));
+                (name, fault) ->
+                        Faults.createFault(fault, test.getSpec(), fault.targets(), fault.trigger(), state.timeMs));
     }
 
     /** Reinstates the workers whose failures an outage or a broken mainline explains. */
-    void reinstateExoneratedWorkers() {
+    void reinstateHealthyWorkers() {
         for (Fault fault : List.copyOf(attribution.quarantines.values())) {
             if (attribution.outage != null || attribution.hasBreakageOn(fault.targets())) {
                 reinstateWorker(fault.workerName());
@@ -108,12 +114,16 @@ final class WorkerQuarantine {
     private void quarantineWorker(BuildFailure failure, ChangeId trigger) {
         String workerName = failure.getWorkerName();
         attribution.quarantines.put(
-                workerName, Fault.of(null, failure.build().getSpec(), failure.getTargets(), trigger, state.timeMs));
+                workerName,
+                Faults.createFault(null, failure.build().getSpec(), failure.getTargets(), trigger, state.timeMs));
         state.ledger.setWorkerQuarantined(workerName, true);
         state.events.add(new AttributionEvent.WorkerQuarantined(workerName, failure.getId()));
         BuildId lastPass = attribution.getHealth(workerName).lastPassedBuild();
-        builds.discardFailures(other ->
-                other.getWorkerName().equals(workerName) && other.getId().isAfter(lastPass));
+        Faults.discardFailures(
+                builds,
+                state.getPendingChanges(),
+                other -> other.getWorkerName().equals(workerName)
+                        && other.getId().isAfter(lastPass));
     }
 
     private void reinstateWorker(String workerName) {

@@ -1,12 +1,14 @@
-package io.mergeq.core.mainline;
+package io.mergeq.core.legacy;
 
-import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.mainline.MainlineState;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.HoldManager;
 import io.mergeq.core.queue.PendingChange;
@@ -21,8 +23,7 @@ import java.util.stream.Stream;
  * Tells a broken mainline from a defective change by building the mainline alone after a direct push. Such a check
  * takes the next free slot, and at most one runs at a time.
  */
-@Internal
-public final class MainlineChecker {
+final class MainlineChecker {
     /** One failure may be a flake. */
     private static final int REQUIRED_FAILURE_COUNT = 2;
 
@@ -31,7 +32,7 @@ public final class MainlineChecker {
     private final BuildManager builds;
     private final HoldManager holds;
 
-    public MainlineChecker(QueueState state, BuildManager builds, HoldManager holds) {
+    MainlineChecker(QueueState state, BuildManager builds, HoldManager holds) {
         this.state = state;
         this.mainline = state.mainline;
         this.builds = builds;
@@ -47,7 +48,13 @@ public final class MainlineChecker {
         mainline.modifiedTargets.addAll(targets);
     }
 
-    public void concludeFinishedCheck() {
+    void recordLanding(PendingChange change) {
+        if (!mainline.isVerified()) {
+            mainline.modifiedTargets.addAll(change.getSpec().targets());
+        }
+    }
+
+    void concludeFinishedCheck() {
         Build check = mainline.check;
         if (check == null || check.getRecord().state() != BuildState.FINISHED) {
             return;
@@ -66,7 +73,7 @@ public final class MainlineChecker {
         mainline.modifiedTargets.addAll(mainline.unverifiedTargets.toList());
     }
 
-    public void fundDueCheck() {
+    void fundDueCheck() {
         if (mainline.isVerified() || mainline.check != null || state.ledger.getFreeSlotCount() == 0) {
             return;
         }

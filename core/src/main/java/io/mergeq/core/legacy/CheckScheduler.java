@@ -1,7 +1,11 @@
-package io.mergeq.core.attribution;
+package io.mergeq.core.legacy;
 
 import io.mergeq.core.QueueState;
+import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
+import io.mergeq.core.attribution.AttributionState;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
@@ -76,7 +80,7 @@ final class CheckScheduler {
         fundPeriodicCheck();
         cancelUselessChecks();
         attribution.quarantines.values().stream()
-                .filter(fault -> state.isTimerDue(fault.nextCheckAtMs()))
+                .filter(fault -> attribution.isTimerDue(state.timeMs, fault.nextCheckAtMs()))
                 .sorted(Comparator.comparingLong(Fault::nextCheckAtMs))
                 .toList()
                 .forEach(this::fundWorkerTest);
@@ -84,11 +88,11 @@ final class CheckScheduler {
 
     /** Funds the confirming build of {@code change} if it needs one, and returns false if it waits for a worker. */
     boolean fundConfirmation(PendingChange change) {
-        Predicate<String> workers = new FailureConfirmation(state, change).findConfirmingWorkers();
+        Predicate<String> workers = state.getFailureConfirmation(change).findConfirmingWorkers();
         if (workers == null) {
             return true;
         }
-        WorkerSession session = state.ledger.findFreeSession(List.of(workers));
+        WorkerSession session = findFreeSession(List.of(workers));
         if (session != null) {
             builds.fundConfirmation(change, session);
         }
@@ -104,7 +108,8 @@ final class CheckScheduler {
                     || check.purpose() == Purpose.WORKER_TEST) {
                 continue;
             }
-            boolean isOverdue = check.purpose() == Purpose.PERIODIC && state.isTimerDue(check.fundedAtMs() + maxAgeMs);
+            boolean isOverdue = check.purpose() == Purpose.PERIODIC
+                    && attribution.isTimerDue(state.timeMs, check.fundedAtMs() + maxAgeMs);
             if (isOverdue && isBelowLimit(Purpose.BASELINE) && isAwaited(check)) {
                 attribution.runningChecks.put(check.build(), check.withPurpose(Purpose.BASELINE));
             } else if (isOverdue || state.getPendingChanges().isEmpty()) {
@@ -148,7 +153,7 @@ final class CheckScheduler {
     private void fundRecoveryCheck() {
         Fault fault = attribution.mainlineFault;
         if (fault == null
-                || !state.isTimerDue(fault.nextCheckAtMs())
+                || !attribution.isTimerDue(state.timeMs, fault.nextCheckAtMs())
                 || (state.mainline.heldChanges.isEmpty()
                         && streamRunningChecks(Purpose.RECOVERY).anyMatch(fault::isClearedBy))) {
             return;
@@ -157,7 +162,7 @@ final class CheckScheduler {
         if (session != null) {
             fundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session);
             long nextAtMs = state.timeMs + attribution.meanPassDurationMs / getCheckLimit(Purpose.RECOVERY);
-            attribution.mainlineFault = fault.withNextCheckAt(nextAtMs);
+            attribution.mainlineFault = Faults.setNextCheck(fault, nextAtMs);
             attribution.setTimer(nextAtMs);
         }
     }
@@ -165,7 +170,7 @@ final class CheckScheduler {
     private void fundBaselineCheck() {
         if (attribution.uncheckedChanges.isEmpty()
                 || !hasSlotFor(Purpose.BASELINE)
-                || !(hasSpareCapacity() || state.isTimerDue(attribution.nextBaselineAtMs))) {
+                || !(hasSpareCapacity() || attribution.isTimerDue(state.timeMs, attribution.nextBaselineAtMs))) {
             return;
         }
         List<AttributionCheck> checks = attribution.listUsableChecks();
@@ -197,11 +202,10 @@ final class CheckScheduler {
     }
 
     private void fundWorkerTest(Fault fault) {
-        WorkerSession session =
-                hasSlotFor(Purpose.WORKER_TEST) ? state.ledger.findQuarantinedSession(fault.workerName()) : null;
+        WorkerSession session = hasSlotFor(Purpose.WORKER_TEST) ? findQuarantinedSession(fault.workerName()) : null;
         if (session != null) {
             fundCheck(Purpose.WORKER_TEST, fault.targets(), fault.trigger(), session);
-            attribution.quarantines.put(fault.workerName(), fault.withNextCheckAt(Long.MAX_VALUE));
+            attribution.quarantines.put(fault.workerName(), Faults.setNextCheck(fault, Long.MAX_VALUE));
         }
     }
 
@@ -211,8 +215,16 @@ final class CheckScheduler {
         Predicate<String> isPassing =
                 name -> attribution.getHealth(name).streak().score() == 0;
         return hasSlotFor(purpose)
-                ? state.ledger.findFreeSession(List.of(isOtherWorker.and(isPassing), isPassing, isOtherWorker))
+                ? findFreeSession(List.of(isOtherWorker.and(isPassing), isPassing, isOtherWorker))
                 : null;
+    }
+
+    private @Nullable WorkerSession findFreeSession(List<Predicate<String>> preferredWorkers) {
+        return state.ledger.findPreferredSession(preferredWorkers, session -> true);
+    }
+
+    private @Nullable WorkerSession findQuarantinedSession(String workerName) {
+        return state.ledger.streamTestSessions(workerName).findFirst().orElse(null);
     }
 
     private boolean hasSlotFor(Purpose purpose) {

@@ -1,0 +1,109 @@
+package io.mergeq.core.attribution;
+
+import io.mergeq.core.Internal;
+import io.mergeq.core.QueueState;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.VerdictManager;
+import java.util.Deque;
+import java.util.List;
+
+/** Records the results and direct pushes that {@link FailureConfirmation} and the leader read. It takes no action itself. */
+@Internal
+public final class EvidenceRecorder implements Attributor {
+    /** The limit on the passed checks and on the failed ones. A failure whose check has been dropped gets another. */
+    private static final int MAX_FINISHED_CHECKS = 64;
+
+    private static final int MAX_DIRECT_PUSHES = 16;
+
+    private final QueueState state;
+    private final AttributionState attribution;
+    private final VerdictManager verdicts;
+
+    public EvidenceRecorder(QueueState state, VerdictManager verdicts) {
+        this.state = state;
+        this.attribution = state.attribution;
+        this.verdicts = verdicts;
+    }
+
+    @Override
+    public void recordResult(Build build, boolean isWorkerError) {
+        AttributionCheck check = attribution.runningChecks.remove(build.getId());
+        if (build.getRecord().result() == BuildResult.PASSED) {
+            recordPass(build);
+            if (check != null) {
+                appendBounded(attribution.passedChecks, check);
+                attribution.failedChecks.removeIf(failure -> failure.isSupersededBy(check));
+            }
+        } else if (check != null
+                && check.purpose() != AttributionCheck.Purpose.WORKER_TEST
+                && (isWorkerError || BuildFailure.hasFailedCommand(build))) {
+            recordFailedCheck(build, check);
+        }
+    }
+
+    /** Forgets a worker without a session. Its name may never return, and a restart may be its repair. */
+    @Override
+    public void recordSessionClosed(String workerName) {
+        if (state.ledger.getSessions().stream()
+                .noneMatch(session -> session.workerName().equals(workerName))) {
+            AttributionManager.reinstateWorker(state, workerName);
+            attribution.workers.remove(workerName);
+        }
+    }
+
+    /** A push joins the previous one unless a running check may verify that one alone. */
+    @Override
+    public void recordDirectPush(List<String> targets) {
+        if (targets.isEmpty()) {
+            return;
+        }
+        state.mainline.unverifiedTargets.addAll(targets);
+        List<DirectPush> pushes = attribution.directPushes;
+        TargetSet pushedTargets = TargetSet.of(targets);
+        long nextSequence = state.nextSequence;
+        if (pushes.size() >= MAX_DIRECT_PUSHES
+                || (!pushes.isEmpty()
+                        && attribution.runningChecks.values().stream()
+                                .noneMatch(pushes.get(pushes.size() - 1)::isIncludedIn))) {
+            DirectPush previous = pushes.remove(pushes.size() - 1);
+            pushedTargets.addAll(previous.targets());
+            nextSequence = previous.nextSequence();
+        }
+        pushes.add(new DirectPush(pushedTargets.toList(), new BuildId(state.nextBuildId), nextSequence));
+    }
+
+    @Override
+    public void completeTransition() {
+        verdicts.evaluateScheduledChanges();
+    }
+
+    private void recordPass(Build pass) {
+        attribution.recordPassTiming(pass.getRecord());
+        pass.getHead().deferredFailure = null;
+        String workerName = pass.getSpec().workerName();
+        if (pass.getId().isAfter(attribution.getLastPassedBuild(workerName))) {
+            attribution.workers.put(workerName, new WorkerHealth(pass.getId(), FailureStreak.EMPTY));
+        }
+    }
+
+    private void recordFailedCheck(Build build, AttributionCheck check) {
+        List<String> namedTargets = build.getRecord().failedTargets().stream()
+                .filter(check::coversTarget)
+                .toList();
+        FailedCheck failure = new FailedCheck(
+                check, TargetSet.of(namedTargets).toList(), build.getSpec().mainlineCommit());
+        if (attribution.passedChecks.stream().noneMatch(failure::isSupersededBy)) {
+            appendBounded(attribution.failedChecks, failure);
+        }
+    }
+
+    private static <T> void appendBounded(Deque<T> checks, T check) {
+        checks.addLast(check);
+        if (checks.size() > MAX_FINISHED_CHECKS) {
+            checks.removeFirst();
+        }
+    }
+}

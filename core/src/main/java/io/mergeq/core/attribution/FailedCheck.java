@@ -1,0 +1,29 @@
+package io.mergeq.core.attribution;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A check whose command failed or hit an infrastructure error.
+ *
+ * @param namedTargets the checked targets that its result names as failed, sorted and distinct
+ * @param mainlineCommit null without a repository
+ */
+public record FailedCheck(
+        AttributionCheck check,
+        List<String> namedTargets,
+        @Nullable String mainlineCommit) {
+    public FailedCheck {
+        namedTargets = List.copyOf(namedTargets);
+    }
+
+    /** Returns the targets among which the cause lies. */
+    public List<String> getTargets() {
+        return namedTargets.isEmpty() ? check.targets() : namedTargets;
+    }
+
+    boolean isSupersededBy(AttributionCheck passedCheck) {
+        return passedCheck.build().isAfter(check.build())
+                && getTargets().stream().allMatch(passedCheck::coversTarget);
+    }
+}

@@ -1,0 +1,114 @@
+package io.mergeq.core.attribution;
+
+import static io.mergeq.core.command.Rejection.Reason.INSUFFICIENT_EVIDENCE;
+
+import io.mergeq.core.QueueState;
+import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.event.MainlineEvent;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.mainline.MainlineBreakage;
+import io.mergeq.core.queue.HoldManager;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.TargetSet;
+import io.mergeq.core.queue.VerdictRules;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the health of the mainline, whether a direct push or something outside the repository breaks it:
+ *
+ * <ol>
+ *   <li>A direct push makes its targets unverified.
+ *   <li>A failed check opens a fault, which defers every failure on its targets.
+ *   <li>The leader confirms the fault as a breakage, and may then hold the changes on its targets.
+ *   <li>A later check that passes on those targets ends each of these states.
+ * </ol>
+ */
+final class MainlineHealthManager {
+    private final QueueState state;
+    private final AttributionState attribution;
+    private final HoldManager holds;
+
+    MainlineHealthManager(QueueState state, HoldManager holds) {
+        this.state = state;
+        this.attribution = state.attribution;
+        this.holds = holds;
+    }
+
+    void declareFault(BuildId checkId, boolean isBreakage) throws CommandRejectedException {
+        FailedCheck failure = attribution.failedChecks.stream()
+                .filter(candidate -> candidate.check().build().equals(checkId))
+                .findFirst()
+                .orElseThrow(() -> new CommandRejectedException(
+                        INSUFFICIENT_EVIDENCE, "build " + checkId + " is no undeclared failed check"));
+        attribution.failedChecks.remove(failure);
+        Fault fault = extendFault(attribution.mainlineFault, failure);
+        attribution.mainlineFault = fault;
+        MainlineBreakage previous = attribution.breakage;
+        if (previous == null && !isBreakage) {
+            return;
+        }
+        MainlineBreakage breakage = new MainlineBreakage(failure.mainlineCommit(), checkId, fault.targets());
+        attribution.breakage = breakage;
+        if (previous == null) {
+            state.events.add(new MainlineEvent.MainlineBroken(breakage));
+        } else if (!previous.targets().equals(fault.targets())) {
+            holds.releaseChanges(this::isRepaired);
+        }
+    }
+
+    void holdChange(PendingChange change) throws CommandRejectedException {
+        if (!attribution.hasBreakageOn(change.getSpec().targets())
+                || VerdictRules.findEligiblePass(change) != null
+                || state.mainline.isLanding(change.getId())) {
+            throw new CommandRejectedException(
+                    INSUFFICIENT_EVIDENCE, "change " + change + " has a pass, or affects no broken target");
+        }
+        holds.holdChange(change, HoldReason.MAINLINE_BROKEN);
+    }
+
+    void verifyMainline(BuildId checkId) throws CommandRejectedException {
+        AttributionCheck check = attribution.passedChecks.stream()
+                .filter(candidate -> candidate.build().equals(checkId))
+                .findFirst()
+                .orElseThrow(() -> new CommandRejectedException(
+                        INSUFFICIENT_EVIDENCE, "build " + checkId + " is no recently passed check"));
+        boolean verifiesPush = attribution.directPushes.removeIf(push -> push.isIncludedIn(check));
+        state.mainline.unverifiedTargets.clear();
+        attribution.directPushes.forEach(push -> state.mainline.unverifiedTargets.addAll(push.targets()));
+        boolean endsBreakage = false;
+        if (attribution.mainlineFault != null && attribution.mainlineFault.isClearedBy(check)) {
+            endsBreakage = attribution.breakage != null;
+            attribution.mainlineFault = null;
+            attribution.breakage = null;
+        }
+        if (verifiesPush || endsBreakage) {
+            state.events.add(new MainlineEvent.MainlineVerified(checkId));
+            // Later direct pushes may keep the mainline unverified, which must not prolong the holds for earlier ones.
+            holds.releaseChanges(change -> isRepaired(change)
+                    || (verifiesPush
+                            && (change.holdReason == HoldReason.MAINLINE_REWRITTEN
+                                    || change.holdReason == HoldReason.MAINLINE_UNVERIFIED)));
+        }
+    }
+
+    private boolean isRepaired(PendingChange change) {
+        return change.holdReason == HoldReason.MAINLINE_BROKEN
+                && !attribution.hasBreakageOn(change.getSpec().targets());
+    }
+
+    /** The targets of {@code previous} that a later check covers and does not name are no longer part of the fault. */
+    private Fault extendFault(@Nullable Fault previous, FailedCheck failure) {
+        AttributionCheck check = failure.check();
+        if (previous == null) {
+            return new Fault(failure.getTargets(), check.trigger(), check.build(), check.workerName(), state.timeMs, 0);
+        }
+        boolean isLatest = check.build().isAfter(previous.build());
+        TargetSet targets = TargetSet.of(failure.getTargets());
+        targets.addAll(previous.targets().stream()
+                .filter(target -> !isLatest || !check.coversTarget(target))
+                .toList());
+        BuildId build = isLatest ? check.build() : previous.build();
+        return new Fault(targets.toList(), check.trigger(), build, check.workerName(), previous.sinceMs(), 0);
+    }
+}

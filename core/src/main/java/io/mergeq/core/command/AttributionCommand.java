@@ -1,0 +1,113 @@
+package io.mergeq.core.command;
+
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.FailedCheck;
+import io.mergeq.core.attribution.FailureConfirmation;
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.attribution.Outage;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader proposes about failures that no change may have caused. Whatever it proposes, a change fails only
+ * with the evidence that {@link FailureConfirmation} requires.
+ */
+public sealed interface AttributionCommand extends Command.FailureCommand {
+    <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X;
+
+    @Override
+    default <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+        visitor.visit(this);
+    }
+
+    @Override
+    default int getMinRulesVersion() {
+        return RulesVersion.V3;
+    }
+
+    /** Charges a slot of {@code session} for a build of the mainline alone. {@link Command.PreemptBuild} stops it. */
+    record FundCheck(AttributionCheck.Purpose purpose, List<String> targets, ChangeId trigger, SessionId session)
+            implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Charges a slot of {@code session} for a build that repeats the deferred failure of {@code change}, unless one runs. */
+    record FundConfirmation(ChangeId change, SessionId session) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Fails {@code change} if its deferred failure is confirmed, and ends the deferral if the evidence for it is gone. */
+    record ReviewFailure(ChangeId change) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Makes those of {@code builds} that failed, were lost or still run count for nothing. The others are ignored. */
+    record DiscardBuilds(ChangeId change, List<BuildId> builds) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Gives a connected worker only checks that test it. The fields are those of its {@link Fault}. */
+    record QuarantineWorker(String workerName, BuildId build, List<String> targets, ChangeId trigger)
+            implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Ends a quarantine. It has no effect on another worker. */
+    record ReinstateWorker(String workerName) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Begins or replaces the outage, or with null ends it. */
+    record SetOutage(@Nullable Outage outage) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Adds a {@link FailedCheck} to the fault of the mainline. With {@code isBreakage}, changes on its targets may be held. */
+    record DeclareMainlineFault(BuildId check, boolean isBreakage) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Holds a change that has no pass and affects a broken target, until that target is verified. */
+    record HoldForMainline(ChangeId change) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
+    /** Clears the fault and the direct pushes that the passed {@code check} includes, and releases the changes held for them. */
+    record VerifyMainline(BuildId check) implements AttributionCommand {
+        @Override
+        public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.planner.Planner;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Adds {@link FailureAttribution} to a policy. Its commands go first, in rounds of their own, so that checks take the next free
+ * slots and the policy does not act on a failure that is about to be discarded.
+ */
+public final class AttributingPlanner implements Planner {
+    /** After this many rounds without the policy, one round has all commands, so that a stream of failures starves nothing. */
+    private static final int MAX_EXCLUSIVE_ROUNDS = 16;
+
+    private final Planner policy;
+    private final FailureAttribution attribution;
+    private int exclusiveRoundCount;
+
+    public AttributingPlanner(QueueView queue, Planner policy) {
+        this.policy = policy;
+        this.attribution = new FailureAttribution(queue);
+    }
+
+    @Override
+    public void observeTransition(Transition transition) {
+        policy.observeTransition(transition);
+        attribution.observeTransition(transition);
+    }
+
+    @Override
+    public boolean prepareRound(long nowMs) {
+        return policy.prepareRound(nowMs);
+    }
+
+    @Override
+    public List<Command> planRound(long nowMs) {
+        boolean isShared = exclusiveRoundCount == MAX_EXCLUSIVE_ROUNDS;
+        List<Command> commands = attribution.planRound(nowMs, isShared);
+        if (!commands.isEmpty() && !isShared) {
+            exclusiveRoundCount++;
+            return commands;
+        }
+        exclusiveRoundCount = 0;
+        List<Command> policyCommands = policy.planRound(nowMs);
+        return commands.isEmpty()
+                ? policyCommands
+                : Stream.concat(commands.stream(), policyCommands.stream()).toList();
+    }
+
+    @Override
+    public long getNextRoundAtMs() {
+        return Math.min(attribution.getNextRoundAtMs(), policy.getNextRoundAtMs());
+    }
+
+    @Override
+    public double getLandProbability(PendingChange change) {
+        return policy.getLandProbability(change);
+    }
+}

@@ -1,0 +1,191 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent builds in funding order, and the usual rate of failures. One defect or broken target fails many builds, so only a
+ * failure that shares no possible cause with a recent one is <i>independent</i>, and counts as evidence of an outage.
+ */
+final class BuildWindow {
+    /** A finished build stays for this many build durations. */
+    private static final int RETAINED_BUILD_DURATIONS = 2;
+
+    private static final int MAX_SAMPLES = 50_000;
+    private static final long MIN_BUILD_DURATION_MS = 10_000;
+    private static final double PRIOR_FAILURE_RATE = 0.05;
+    private static final int PRIOR_BUILD_COUNT = 50;
+    private static final int RATE_WINDOW_BUILDS = 2_000;
+
+    /** A build that runs, has passed or has failed. */
+    static final class Sample {
+        final BuildSpec spec;
+        boolean isRunning = true;
+        long finishedAtMs;
+
+        /** Null unless the build has failed. */
+        @Nullable
+        Symptom symptom;
+
+        boolean isIndependent;
+
+        /** The targets among which the cause of the failure lies. */
+        List<String> targets = List.of();
+
+        Sample(BuildSpec spec) {
+            this.spec = spec;
+        }
+
+        boolean isCheck() {
+            return spec.kind() == BuildKind.MAINLINE_CHECK;
+        }
+    }
+
+    /** A change or a target that may have caused a failure with {@code symptom}. */
+    private record Cause(Symptom symptom, Object changeOrTarget) {}
+
+    private final QueueView queue;
+    private final Map<BuildId, Sample> samples = new LinkedHashMap<>();
+
+    /** The funding time of the latest independent failure that each cause explains, in order of insertion. */
+    private final Map<Cause, Long> causeTimesMs = new LinkedHashMap<>();
+
+    private final Map<Symptom, Double> failureRates = new EnumMap<>(Symptom.class);
+    private long ratedBuildCount = PRIOR_BUILD_COUNT;
+    private long longestDurationMs = MIN_BUILD_DURATION_MS;
+
+    /** The queue retains no passes of landed changes, so only the failures after the latest pass are a fair sample. */
+    BuildWindow(QueueView queue, FailureIndex failures) {
+        this.queue = queue;
+        long lastPassAtMs = queue.getAttribution().getLastPassFundedAtMs();
+        List<BuildFailure> recentFailures = failures.streamFailures()
+                .filter(failure -> failure.build().getSpec().fundedAtMs() > lastPassAtMs)
+                .toList();
+        Stream.concat(recentFailures.stream().map(BuildFailure::build), queue.getLedger().getChargedBuilds().stream())
+                .sorted(Comparator.comparingLong(build -> build.getId().value()))
+                .forEachOrdered(this::addBuild);
+        recentFailures.forEach(failure -> recordResult(failure.build(), failure));
+    }
+
+    Collection<Sample> getSamples() {
+        return samples.values();
+    }
+
+    /** Returns the usual share of the builds that are independent failures with {@code symptom}. */
+    double getFailureRate(Symptom symptom) {
+        return failureRates.getOrDefault(symptom, PRIOR_FAILURE_RATE);
+    }
+
+    void addBuild(Build build) {
+        if (!isQuarantined(build.getSpec())) {
+            samples.put(build.getId(), new Sample(build.getSpec()));
+        }
+    }
+
+    /** Returns whether {@code build} is an independent failure or a failed check. */
+    boolean recordResult(Build build, @Nullable BuildFailure failure) {
+        Sample sample = samples.get(build.getId());
+        if (sample == null) {
+            return false;
+        }
+        if (failure == null ? build.getRecord().result() != BuildResult.PASSED : isQuarantined(sample.spec)) {
+            samples.remove(build.getId());
+            return false;
+        }
+        sample.isRunning = false;
+        sample.finishedAtMs = sample.spec.fundedAtMs() + build.getRecord().getDurationMs();
+        longestDurationMs = Math.max(longestDurationMs, build.getRecord().getDurationMs());
+        if (failure == null) {
+            return false;
+        }
+        Symptom symptom = Symptom.of(build);
+        sample.symptom = symptom;
+        sample.targets = failure.getTargets();
+        sample.isIndependent = !sample.isCheck() && claimCauses(listCauses(failure, symptom), sample.spec.fundedAtMs());
+        return sample.isIndependent || sample.isCheck();
+    }
+
+    void removeFailuresOf(String workerName) {
+        samples.values()
+                .removeIf(sample ->
+                        sample.symptom != null && sample.spec.workerName().equals(workerName));
+    }
+
+    /** Lets the changes that failed in an outage be evidence of the next one. */
+    void clearCauses() {
+        causeTimesMs.clear();
+    }
+
+    /** Removes the old samples, and learns the usual rates from those outside {@code totalOutages}. */
+    void removeOldSamples(Predicate<BuildId> totalOutages) {
+        long minTimeMs = queue.getTimeMs() - RETAINED_BUILD_DURATIONS * getBuildDurationMs();
+        for (Iterator<Sample> oldest = samples.values().iterator(); oldest.hasNext(); ) {
+            Sample sample = oldest.next();
+            if (samples.size() <= MAX_SAMPLES && (sample.isRunning || sample.finishedAtMs >= minTimeMs)) {
+                break;
+            }
+            oldest.remove();
+            if (!totalOutages.test(sample.spec.id())) {
+                updateRates(sample);
+            }
+        }
+        for (Iterator<Long> timesMs = causeTimesMs.values().iterator(); timesMs.hasNext(); timesMs.remove()) {
+            if (timesMs.next() >= minTimeMs - getBuildDurationMs()) {
+                break;
+            }
+        }
+    }
+
+    private void updateRates(Sample sample) {
+        ratedBuildCount++;
+        for (Symptom symptom : Symptom.values()) {
+            double observed = sample.isIndependent && sample.symptom == symptom ? 1 : 0;
+            double rate = getFailureRate(symptom);
+            failureRates.put(symptom, rate + (observed - rate) / Math.min(ratedBuildCount, RATE_WINDOW_BUILDS));
+        }
+    }
+
+    private static List<Cause> listCauses(BuildFailure failure, Symptom symptom) {
+        return Stream.<Object>concat(FailureSuspects.listSuspects(failure).stream(), failure.namedTargets().stream())
+                .map(cause -> new Cause(symptom, cause))
+                .toList();
+    }
+
+    private boolean claimCauses(List<Cause> causes, long fundedAtMs) {
+        for (Cause cause : causes) {
+            Long timeMs = causeTimesMs.get(cause);
+            if (timeMs != null && Math.abs(timeMs - fundedAtMs) < getBuildDurationMs()) {
+                return false;
+            }
+        }
+        for (Cause cause : causes) {
+            causeTimesMs.remove(cause);
+            causeTimesMs.put(cause, fundedAtMs);
+        }
+        return true;
+    }
+
+    private long getBuildDurationMs() {
+        long meanMs = queue.getAttribution().getMeanPassDurationMs();
+        return meanMs == 0 ? longestDurationMs : Math.max(MIN_BUILD_DURATION_MS, meanMs);
+    }
+
+    private boolean isQuarantined(BuildSpec build) {
+        return queue.getAttribution().getQuarantines().containsKey(build.workerName());
+    }
+}

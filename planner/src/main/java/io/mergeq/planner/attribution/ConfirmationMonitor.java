@@ -1,0 +1,127 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Funds the builds that confirm deferred failures, and proposes each verdict once its evidence is complete. */
+final class ConfirmationMonitor implements Monitor {
+    private static final long MIN_REVIEW_INTERVAL_MS = 1_000;
+
+    private final QueueView queue;
+
+    /** At least the changes whose failure is deferred. */
+    private final Set<ChangeId> deferredIds = new LinkedHashSet<>();
+
+    /** Those whose evidence may have changed. */
+    private final Set<ChangeId> staleIds = new LinkedHashSet<>();
+
+    /** Those that need a confirming build, and found no slot. */
+    private final Set<ChangeId> waitingIds = new LinkedHashSet<>();
+
+    /** The evidence also depends on other changes' builds and on the workers, which is not worth tracking. */
+    private long nextReviewAtMs;
+
+    ConfirmationMonitor(QueueView queue) {
+        this.queue = queue;
+        queue.getPendingChanges().stream()
+                .filter(PendingChange::isFailureDeferred)
+                .forEach(change -> deferredIds.add(change.getId()));
+    }
+
+    @Override
+    public void observeFunding(Build build) {
+        if (build.getKind() == BuildKind.MAINLINE_CHECK) {
+            staleIds.addAll(deferredIds);
+        }
+    }
+
+    @Override
+    public void observeResult(Build build, @Nullable BuildFailure failure) {
+        observeFunding(build);
+        if (deferredIds.contains(build.getSpec().head())) {
+            staleIds.add(build.getSpec().head());
+        }
+    }
+
+    @Override
+    public void observeEvent(QueueEvent event) {
+        if (event instanceof AttributionEvent.FailureDeferred deferred) {
+            deferredIds.add(deferred.change());
+            staleIds.add(deferred.change());
+        } else if (event instanceof QueueEvent.ChangeResolved resolved) {
+            removeChange(resolved.outcome().spec().id());
+        }
+    }
+
+    @Override
+    public void proposeCommands(Round round) {
+        if (!deferredIds.isEmpty() && round.isDue(nextReviewAtMs)) {
+            staleIds.addAll(deferredIds);
+            nextReviewAtMs = round.nowMs
+                    + Math.max(MIN_REVIEW_INTERVAL_MS, queue.getAttribution().getShortIntervalMs());
+            round.isDue(nextReviewAtMs);
+        }
+        for (ChangeId id : List.copyOf(staleIds)) {
+            reviewChange(round, id);
+        }
+        for (Iterator<ChangeId> ids = waitingIds.iterator(); ids.hasNext() && hasFreeSlot(round); ) {
+            if (!fundConfirmation(round, ids.next())) {
+                ids.remove();
+            }
+        }
+    }
+
+    private void reviewChange(Round round, ChangeId id) {
+        PendingChange change = queue.findPendingChange(id);
+        if (change == null || !change.isFailureDeferred()) {
+            removeChange(id);
+        } else if (queue.getFailureConfirmation(change).isReviewDue()) {
+            round.commands.add(new AttributionCommand.ReviewFailure(id));
+            waitingIds.remove(id);
+        } else {
+            staleIds.remove(id);
+            waitingIds.add(id);
+        }
+    }
+
+    /** Returns whether the change needs a confirming build. */
+    private boolean fundConfirmation(Round round, ChangeId id) {
+        PendingChange change = queue.findPendingChange(id);
+        if (change == null || !change.isFailureDeferred()) {
+            return false;
+        }
+        Predicate<String> workers = queue.getFailureConfirmation(change).findConfirmingWorkers();
+        if (workers == null || change.getRunningBuilds().stream().anyMatch(Build::isConfirmation)) {
+            return false;
+        }
+        SessionId session = round.reserveSlot(List.of(workers));
+        if (session != null) {
+            round.commands.add(new AttributionCommand.FundConfirmation(id, session));
+        }
+        return true;
+    }
+
+    private boolean hasFreeSlot(Round round) {
+        return queue.getLedger().getFreeSlotCount() > 0 && round.hasUnusedBudget();
+    }
+
+    private void removeChange(ChangeId id) {
+        deferredIds.remove(id);
+        staleIds.remove(id);
+        waitingIds.remove(id);
+    }
+}

@@ -1,0 +1,71 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.ledger.WorkerSession;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The commands of one planning round, the slots that they take, and the earliest time for which a monitor waits. */
+final class Round {
+    final long nowMs;
+    final List<Command> commands = new ArrayList<>();
+
+    private final SlotLedger ledger;
+    private final List<SessionId> reservedSlots = new ArrayList<>();
+    private long nextRoundAtMs = Long.MAX_VALUE;
+
+    Round(SlotLedger ledger, long nowMs) {
+        this.ledger = ledger;
+        this.nowMs = nowMs;
+    }
+
+    long getNextRoundAtMs() {
+        return nextRoundAtMs;
+    }
+
+    /** Returns whether {@code dueAtMs} has been reached, and otherwise requests a round for it. */
+    boolean isDue(long dueAtMs) {
+        if (dueAtMs > nowMs) {
+            nextRoundAtMs = Math.min(nextRoundAtMs, dueAtMs);
+        }
+        return dueAtMs <= nowMs;
+    }
+
+    boolean hasUnusedBudget() {
+        return ledger.countUnusedBudget() > reservedSlots.size();
+    }
+
+    /** Reserves a slot as {@link SlotLedger#findPreferredSession} chooses it, or returns null. */
+    @Nullable
+    SessionId reserveSlot(List<Predicate<String>> preferredWorkers) {
+        return hasUnusedBudget()
+                ? reserveSlotOf(ledger.findPreferredSession(preferredWorkers, this::hasFreeSlot))
+                : null;
+    }
+
+    /** Reserves a slot of the quarantined worker {@code workerName}, or returns null. */
+    @Nullable
+    SessionId reserveTestSlot(String workerName) {
+        return reserveSlotOf(ledger.streamTestSessions(workerName)
+                .filter(session -> hasUnusedBudget() && hasFreeSlot(session))
+                .findFirst()
+                .orElse(null));
+    }
+
+    private boolean hasFreeSlot(WorkerSession session) {
+        return ledger.countFreeSlots(session) > Collections.frequency(reservedSlots, session.id());
+    }
+
+    private @Nullable SessionId reserveSlotOf(@Nullable WorkerSession session) {
+        if (session == null) {
+            return null;
+        }
+        reservedSlots.add(session.id());
+        return session.id();
+    }
+}

@@ -1,0 +1,194 @@
+package io.mergeq.planner.attribution;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.AttributionView;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.Fault;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.event.AttributionEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.queue.ChangeId;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a worker out of service when its builds keep failing, and discards those failures. It returns once a build that was
+ * funded after them passes on it, which {@link RecoveryChecks} keeps trying.
+ */
+final class WorkerMonitor implements Monitor {
+    private static final int QUARANTINE_SCORE = 5;
+
+    /** The points for an infrastructure error, and for a failure of a path that then passes on another worker. */
+    private static final int WORKER_ERROR_POINTS = 2;
+
+    /** Without a pass elsewhere, at most one worker in this many is quarantined, since the cause may be a short outage. */
+    private static final int WORKERS_PER_QUARANTINE = 3;
+
+    /** The failures of one worker since its latest pass. */
+    private static final class Streak {
+        private int score;
+
+        /** The suspects of the failures that have scored. */
+        private final Set<ChangeId> suspects = new HashSet<>();
+
+        /** The failures that a pass of the same path has contradicted. Each counts once. */
+        private final Set<BuildId> contradictedBuilds = new HashSet<>();
+    }
+
+    private final QueueView queue;
+    private final AttributionView attribution;
+    private final FailureIndex failures;
+    private final Map<String, Streak> streaks = new HashMap<>();
+
+    /** The failure that completed the streak of each worker that is not quarantined yet. */
+    private final Map<String, BuildFailure> candidates = new LinkedHashMap<>();
+
+    private boolean mayDiscard = true;
+
+    WorkerMonitor(QueueView queue, FailureIndex failures) {
+        this.queue = queue;
+        this.attribution = queue.getAttribution();
+        this.failures = failures;
+        failures.streamFailures().filter(this::isAfterLastPass).forEach(this::addFailure);
+    }
+
+    boolean hasRecentFailure(String workerName) {
+        return streaks.containsKey(workerName);
+    }
+
+    @Override
+    public void observeResult(Build build, @Nullable BuildFailure failure) {
+        if (failure != null) {
+            addFailure(failure);
+        } else if (build.getRecord().result() == BuildResult.PASSED) {
+            clearStreak(build.getSpec().workerName());
+            BuildFailure.listFailures(build.getHead()).stream()
+                    .filter(earlier ->
+                            isAfterLastPass(earlier) && earlier.build().hasSamePath(build))
+                    .forEach(this::addContradiction);
+        }
+    }
+
+    @Override
+    public void observeEvent(QueueEvent event) {
+        if (event instanceof AttributionEvent.WorkerQuarantined quarantined) {
+            clearStreak(quarantined.workerName());
+            mayDiscard = true;
+        } else if (event instanceof QueueEvent.SessionClosed closed) {
+            clearStreak(closed.session().workerName());
+        } else if (event instanceof AttributionEvent.OutageBegan) {
+            streaks.clear();
+            candidates.clear();
+        }
+    }
+
+    @Override
+    public void proposeCommands(Round round) {
+        Map<String, Fault> quarantines = attribution.getQuarantines();
+        if (mayDiscard) {
+            mayDiscard = !quarantines.isEmpty()
+                    && failures.discardFailures(
+                            round,
+                            failure -> quarantines.containsKey(failure.getWorkerName()) && isAfterLastPass(failure));
+        }
+        for (Fault fault : quarantines.values()) {
+            if (!mayDiscard && (hasPassedSince(fault) || hasOtherCause(fault.targets()))) {
+                round.commands.add(new AttributionCommand.ReinstateWorker(fault.workerName()));
+            }
+        }
+        if (!candidates.isEmpty()) {
+            proposeQuarantine(round);
+        }
+    }
+
+    /** Proposes at most one, because each changes whether the next is allowed. */
+    private void proposeQuarantine(Round round) {
+        for (BuildFailure failure : List.copyOf(candidates.values())) {
+            String name = failure.getWorkerName();
+            if (isQuarantineAllowed(name) && !hasOtherCause(failure.getTargets())) {
+                round.commands.add(new AttributionCommand.QuarantineWorker(
+                        name,
+                        failure.getId(),
+                        failure.getTargets(),
+                        failure.build().getSpec().head()));
+                return;
+            }
+            candidates.remove(name);
+        }
+    }
+
+    private boolean isQuarantineAllowed(String workerName) {
+        SlotLedger ledger = queue.getLedger();
+        return !Objects.requireNonNull(streaks.get(workerName))
+                        .contradictedBuilds
+                        .isEmpty()
+                || (WORKERS_PER_QUARANTINE * attribution.getQuarantines().size()
+                                < ledger.getSessions().size()
+                        && ledger.hasActiveWorker(name -> !name.equals(workerName)));
+    }
+
+    private void addFailure(BuildFailure failure) {
+        String name = failure.getWorkerName();
+        if (attribution.getQuarantines().containsKey(name)) {
+            mayDiscard = true;
+        } else if (!hasOtherCause(failure.getTargets())
+                && queue.getLedger().findSession(failure.build().getSpec().session()) != null) {
+            Streak streak = streaks.computeIfAbsent(name, unused -> new Streak());
+            int pointCount = BuildFailure.hasFailedCommand(failure.build()) ? 1 : WORKER_ERROR_POINTS;
+            addPoints(
+                    streak, failure, streak.score < QUARANTINE_SCORE && addSuspects(streak, failure) ? pointCount : 0);
+        }
+    }
+
+    /** Returns false if the defect that explains an earlier failure of {@code streak} may also explain {@code failure}. */
+    private static boolean addSuspects(Streak streak, BuildFailure failure) {
+        List<ChangeId> suspects = FailureSuspects.listSuspects(failure);
+        return Collections.disjoint(streak.suspects, suspects) && streak.suspects.addAll(suspects);
+    }
+
+    private void addContradiction(BuildFailure failure) {
+        Streak streak = streaks.get(failure.getWorkerName());
+        if (streak != null
+                && streak.contradictedBuilds.size() < QUARANTINE_SCORE
+                && streak.contradictedBuilds.add(failure.getId())) {
+            addPoints(streak, failure, WORKER_ERROR_POINTS);
+        }
+    }
+
+    /** A test of the worker repeats the build of a change, so the failure of a check only adds its points. */
+    private void addPoints(Streak streak, BuildFailure failure, int pointCount) {
+        streak.score += pointCount;
+        if (streak.score >= QUARANTINE_SCORE && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
+            candidates.put(failure.getWorkerName(), failure);
+        }
+    }
+
+    private void clearStreak(String workerName) {
+        streaks.remove(workerName);
+        candidates.remove(workerName);
+    }
+
+    private boolean isAfterLastPass(BuildFailure failure) {
+        return failure.getId().isAfter(attribution.getLastPassedBuild(failure.getWorkerName()));
+    }
+
+    private boolean hasPassedSince(Fault fault) {
+        return attribution.getLastPassedBuild(fault.workerName()).isAfter(fault.build());
+    }
+
+    private boolean hasOtherCause(List<String> failedTargets) {
+        return attribution.getOutage() != null || attribution.hasBreakageOn(failedTargets);
+    }
+}

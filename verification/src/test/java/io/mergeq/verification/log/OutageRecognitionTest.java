@@ -1,0 +1,109 @@
+package io.mergeq.verification.log;
+
+import static io.mergeq.verification.log.VirtualFarm.PASS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.planner.Policy;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An outage is an interval of funding times, however late and however many of its builds fail. */
+class OutageRecognitionTest {
+    private static final BuildReport NO_TARGET = BuildReport.of(BuildResult.FAILED);
+    private static final int CHANGES_PER_MINUTE = 4;
+
+    private VirtualFarm farm = new VirtualFarm(Policy.DEFAULT, 8, 16);
+    private int changeCount;
+
+    /** A failure after 30 minutes is a timeout, which a hedge would hide. Each outage has ended before its first build fails. */
+    @ParameterizedTest
+    @CsvSource({"ADAPTIVE, 8, false", "ADAPTIVE, 8, true", "SINGLE_PATH, 30, false", "SINGLE_PATH, 30, true"})
+    void discardsTheFailuresOfAnOutageThatHasEnded(Policy policy, int failureMinutes, boolean replacesPlanner) {
+        farm = new VirtualFarm(policy, 8, 16);
+        submitForMinutes(12);
+        farm.setModel(run -> new VirtualFarm.Result(NO_TARGET, Duration.ofMinutes(failureMinutes)));
+        submitForMinutes(6);
+        farm.setModel(run -> PASS);
+        if (replacesPlanner) {
+            farm.replacePlanner();
+        }
+        submitForMinutes(6);
+        farm.runMinutes(failureMinutes + 20);
+
+        assertAllChangesLanded();
+        assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).hasSizeGreaterThan(10);
+        assertThat(farm.listEvents(LogEvent.ChangeHeld.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void survivesAnOutageThatFailsHalfOfTheBuilds(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        submitForMinutes(12);
+        VirtualFarm.Result failure = new VirtualFarm.Result(NO_TARGET, Duration.ofMinutes(2));
+        farm.setModel(run -> random.nextBoolean() ? failure : PASS);
+        submitForMinutes(20);
+        farm.setModel(run -> PASS);
+        farm.runMinutes(40);
+
+        assertAllChangesLanded();
+        assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void decidesABacklogThatWasSubmittedDuringAnOutage() {
+        submitForMinutes(12);
+        farm.setModel(run -> new VirtualFarm.Result(NO_TARGET, Duration.ofMinutes(8)));
+        farm.runMinutes(3);
+        // A quarter of these changes are defective, which is no outage although their builds fail together.
+        farm.submitChanges("resubmitted", 60, 60);
+        farm.runMinutes(12);
+        List<String> defectiveIds = IntStream.range(0, 15)
+                .mapToObj(index -> "resubmitted" + 4 * index)
+                .toList();
+        farm.setModel(run -> Collections.disjoint(run.tree(), defectiveIds)
+                ? PASS
+                : VirtualFarm.createFailure(run.targets().get(0)));
+        farm.runMinutes(45);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactlyInAnyOrderElementsOf(defectiveIds);
+        assertThat(farm.queue.getPendingAndHeldChanges()).isEmpty();
+    }
+
+    @Test
+    void oneDefectThatFailsManyBuildsIsNoOutage() {
+        submitForMinutes(12);
+        farm.setModel(run -> run.tree().contains("wide") ? VirtualFarm.FAST_FAILURE : PASS);
+        farm.submitChange("wide", ChangeSpec.ALL_TARGETS);
+        farm.submitChanges("dependent", 40, 40);
+        farm.runMinutes(35);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).containsExactly("wide");
+        assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).isEmpty();
+    }
+
+    private void submitForMinutes(int minuteCount) {
+        for (int index = 0; index < minuteCount * CHANGES_PER_MINUTE; index++) {
+            farm.submitChange("c" + changeCount, "own" + changeCount++);
+            farm.runSeconds(60 / CHANGES_PER_MINUTE);
+        }
+    }
+
+    private void assertAllChangesLanded() {
+        assertThat(farm.listChanges(FinalState.FAILED)).isEmpty();
+        assertThat(farm.listChanges(FinalState.LANDED)).hasSize(changeCount);
+        assertThat(farm.queue.getAttribution().getOutage()).isNull();
+    }
+}
