@@ -179,7 +179,7 @@ final class ExplanationLattice {
             Arrays.setAll(factors, index -> Math.exp(costs[index] - factors[index]));
             completionFactors = new MaskProducts(factors);
             workCount += causes.size();
-            nextCostUpdateWork = workCount + WORK_PER_COSTED_CAUSE * causes.size();
+            nextCostUpdateWork = workCount + WORK_PER_COSTED_CAUSE * (long) causes.size();
         }
         for (LatticeState state : states) {
             state.score = state.forwardWeight * completionFactors.computeProduct(openMask & ~state.explainedMask);
