@@ -191,7 +191,7 @@ final class RandomReplay {
                 .matcher(text)
                 .replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
         output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
-                .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates)=\\[]", "")
+                .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges)=\\[]", "")
                 .replaceAll(", (submitter|jobUrl|claim|moveBarrier)=null", "")
                 .replace(", minAnalysisSequences={}", "")
                 .replace(", checkTargets=[]]", "]"));
