@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mainlineCheckS the duration of a build of the mainline alone
  * @param originMs the start of the workload on the queue's clock, from which the times of {@code incidents} count
+ * @param hints null if failed builds have no hints
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record SimulatedFarm(double mainlineCheckS, long originMs, List<Incident> incidents) {
+public record SimulatedFarm(
+        double mainlineCheckS,
+        long originMs,
+        List<Incident> incidents,
+        @Nullable SimulatedHints hints) {
     public static final double DEFAULT_MAINLINE_CHECK_S = 1_110;
 
     public SimulatedFarm {
@@ -30,11 +35,13 @@ public record SimulatedFarm(double mainlineCheckS, long originMs, List<Incident>
     static SimulatedFarm fromJson(
             @JsonProperty("mainline_check_s") @Nullable Double mainlineCheckS,
             @JsonProperty("origin_ms") @Nullable Long originMs,
-            @JsonProperty("incidents") @Nullable List<Incident> incidents) {
+            @JsonProperty("incidents") @Nullable List<Incident> incidents,
+            @JsonProperty("hints") @Nullable SimulatedHints hints) {
         return new SimulatedFarm(
                 Objects.requireNonNullElse(mainlineCheckS, DEFAULT_MAINLINE_CHECK_S),
                 Objects.requireNonNullElse(originMs, 0L),
-                Objects.requireNonNullElse(incidents, List.of()));
+                Objects.requireNonNullElse(incidents, List.of()),
+                hints);
     }
 
     /** Returns the incidents that are active for a build that is funded at {@code timeMs} on the queue's clock. */
@@ -50,10 +57,11 @@ public record SimulatedFarm(double mainlineCheckS, long originMs, List<Incident>
                 originMs,
                 incidents.stream()
                         .map(incident -> incident.withSpeedup(speedup))
-                        .toList());
+                        .toList(),
+                hints);
     }
 
     SimulatedFarm withOrigin(long newOriginMs) {
-        return new SimulatedFarm(mainlineCheckS, newOriginMs, incidents);
+        return new SimulatedFarm(mainlineCheckS, newOriginMs, incidents, hints);
     }
 }

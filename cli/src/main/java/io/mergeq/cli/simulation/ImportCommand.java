@@ -3,10 +3,12 @@ package io.mergeq.cli.simulation;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OptionChecks;
+import io.mergeq.git.targets.DeclaredGraph;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.generator.ImportedCommit;
 import io.mergeq.simulator.generator.LoadDescription;
 import io.mergeq.simulator.generator.Profile;
+import io.mergeq.simulator.generator.TargetEdit;
 import io.mergeq.simulator.generator.TargetGranularity;
 import io.mergeq.simulator.generator.WorkloadImporter;
 import io.mergeq.simulator.workload.Workload;
@@ -14,10 +16,14 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +53,9 @@ final class ImportCommand implements Callable<Integer> {
             description = "The newest commit, or a range. Default: HEAD.")
     private String revision = "HEAD";
 
+    @Mixin
+    private GraphOptions graphOptions = new GraphOptions();
+
     @Option(
             names = "--target-depth",
             paramLabel = "INTEGER",
@@ -56,7 +65,8 @@ final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--mean-dependencies",
             paramLabel = "NUMBER",
-            description = "Choose the targets so that a change has this many dependencies on average (peak: 13).")
+            description = "Choose the targets so that a change has this many dependencies on average (peak: 13)."
+                    + " With a target graph, divide the history among independent copies of it.")
     private @Nullable Double meanDependencyCount;
 
     @Option(
@@ -80,6 +90,13 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--name", paramLabel = "NAME", description = "The workload's name. Default: the directory's.")
     private @Nullable String name;
 
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "SEEDS",
+            description = "Write a workload for each of these seeds, such as 1-10, instead of --seed.")
+    private List<String> seedRanges = new ArrayList<>();
+
     @Mixin
     private WorkloadOptions options = new WorkloadOptions();
 
@@ -92,29 +109,42 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         CommandSpec command = Objects.requireNonNull(spec);
-        TargetGranularity granularity = getGranularity();
         OptionChecks.checkRange("--max-stack-length", maxStackLength, 1, 1_000);
+        List<Long> seeds = seedRanges.isEmpty() ? List.of(options.seed) : SeedRanges.parseSeeds(seedRanges);
+        options.checkSeedCount(seeds.size());
         Path directory = repository.toRealPath();
-        LoadDescription load = new LoadDescription(
-                        Objects.requireNonNullElse(name, String.valueOf(directory.getFileName())),
-                        WorkloadArguments.getDescription(loadName).values())
+        DeclaredGraph graph = graphOptions.loadGraph(directory).orElse(null);
+        TargetGranularity granularity = getGranularity(graph);
+        LoadDescription load = WorkloadArguments.getDescription(loadName)
+                .withName(Objects.requireNonNullElse(name, String.valueOf(directory.getFileName())))
                 .withValues(LoadFlags.parseValues(command));
-        int requiredCount = WorkloadArguments.reportInvalidLoad(
-                load, () -> WorkloadImporter.getRequiredCommitCount(load, options.seed));
-        List<ImportedCommit> commits =
-                new CommitReader(directory, this::isExcludedPath).readCommits(revision, requiredCount);
-        if (commits.isEmpty()) {
+        List<Integer> requiredCounts = WorkloadArguments.reportInvalidLoad(
+                load,
+                () -> seeds.stream()
+                        .map(seed -> WorkloadImporter.getRequiredCommitCount(load, seed))
+                        .toList());
+        if (requiredCounts.contains(0)) {
             throw new CommandException(
-                    ExitStatus.USAGE_ERROR,
-                    requiredCount == 0
-                            ? "no change arrives in the workload; raise --hours or --changes-per-hour"
-                            : "no commit of " + revision + " changes a path that is not excluded");
+                    ExitStatus.USAGE_ERROR, "no change arrives in the workload; raise --hours or --changes-per-hour");
         }
-        Workload workload = WorkloadImporter.importCommits(commits, granularity, load, options.seed, maxStackLength);
-        options.writeWorkload(workload, command.commandLine().getOut());
-        printSummary(command.commandLine().getErr(), workload, commits, requiredCount);
+        // A path that has since been deleted or moved would otherwise affect every target.
+        Predicate<String> isIgnoredPath = path -> isExcludedPath(path) || (graph != null && !graph.isKnownPath(path));
+        List<ImportedCommit> history =
+                new CommitReader(directory, isIgnoredPath).readCommits(revision, Collections.max(requiredCounts));
+        if (history.isEmpty()) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR, "no commit of " + revision + " changes a path that is not excluded");
+        }
+        for (int index = 0; index < seeds.size(); index++) {
+            int requiredCount = requiredCounts.get(index);
+            List<ImportedCommit> commits = history.subList(Math.max(0, history.size() - requiredCount), history.size());
+            Workload workload =
+                    WorkloadImporter.importCommits(commits, granularity, load, seeds.get(index), maxStackLength);
+            options.writeWorkload(workload, command.commandLine().getOut());
+            printSummary(command.commandLine().getErr(), workload, commits, requiredCount);
+        }
         return ExitStatus.SUCCESS;
     }
 
@@ -122,24 +152,29 @@ final class ImportCommand implements Callable<Integer> {
         return excludedPaths.stream().anyMatch(pattern -> pattern.matcher(path).find());
     }
 
-    private TargetGranularity getGranularity() {
-        if (meanDependencyCount == null) {
-            if (targetDepth != null && targetDepth < 0) {
-                throw new CommandException(
-                        ExitStatus.USAGE_ERROR, "--target-depth must be at least 0, got " + targetDepth);
-            }
-            return new TargetGranularity.DirectoryDepth(Objects.requireNonNullElse(targetDepth, Integer.MAX_VALUE));
-        }
-        if (targetDepth != null) {
-            throw new CommandException(
-                    ExitStatus.USAGE_ERROR, "--target-depth and --mean-dependencies are mutually exclusive");
-        }
-        if (!Double.isFinite(meanDependencyCount) || meanDependencyCount < 0) {
+    private TargetGranularity getGranularity(@Nullable DeclaredGraph graph) {
+        if (meanDependencyCount != null && (!Double.isFinite(meanDependencyCount) || meanDependencyCount < 0)) {
             throw new CommandException(
                     ExitStatus.USAGE_ERROR,
                     "--mean-dependencies must be finite and at least 0, got " + meanDependencyCount);
         }
-        return new TargetGranularity.MeanDependencies(meanDependencyCount);
+        if (targetDepth != null && (meanDependencyCount != null || graph != null)) {
+            throw new CommandException(
+                    ExitStatus.USAGE_ERROR,
+                    "--target-depth and " + (graph == null ? "--mean-dependencies" : "a target graph")
+                            + " are mutually exclusive");
+        }
+        if (graph != null) {
+            Map<String, TargetEdit> editsByCommit = new HashMap<>();
+            return new TargetGranularity.Graph(
+                    commit -> editsByCommit.computeIfAbsent(commit.id(), id -> GraphOptions.findEdit(graph, commit)),
+                    meanDependencyCount);
+        } else if (meanDependencyCount != null) {
+            return new TargetGranularity.MeanDependencies(meanDependencyCount);
+        } else if (targetDepth != null && targetDepth < 0) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--target-depth must be at least 0, got " + targetDepth);
+        }
+        return new TargetGranularity.DirectoryDepth(Objects.requireNonNullElse(targetDepth, Integer.MAX_VALUE));
     }
 
     private static void printSummary(

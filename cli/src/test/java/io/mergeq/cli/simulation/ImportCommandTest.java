@@ -4,6 +4,7 @@ import static io.mergeq.cli.testing.InProcessCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.mergeq.api.simulation.Defect;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.git.Git;
 import io.mergeq.simulator.Oracle;
@@ -101,6 +102,64 @@ class ImportCommandTest {
     }
 
     @Test
+    void takesTargetsFromAGraphAndRelatesEditsOfOnePackage() throws IOException {
+        addCommit("main", "Li", 1, 1, "lib/x", "moved/x");
+        addCommit("main", "Li", 2, 1, "app/x");
+        addCommit("main", "Li", 3, 1, "Makefile");
+        addCommit("main", "Li", 4, 1, "lib/y");
+        fastImportStream.append("D moved/x\n");
+        createRepository();
+        Path file = writeTargetsFile();
+
+        List<WorkloadChange> changes = importWorkload(
+                        "--targets-file", file, "--load", "mixed", "--pair-conflict-rate", 1, "--defect-rate", 0)
+                .changes();
+
+        assertThat(changes)
+                .map(WorkloadChange::targets)
+                .containsExactly(
+                        List.of("app", "lib"), List.of("app"), List.of("app", "lib", "tool"), List.of("app", "lib"));
+        assertThat(changes)
+                .flatMap(change -> change.simulation().defects())
+                .extracting(Defect::target, Defect::with)
+                .containsExactly(tuple("lib", changes.get(0).id()));
+        assertThat(importWorkload("--target-command", "cat targets.yaml"))
+                .isEqualTo(importWorkload("--targets-file", file));
+        assertUsageError("exited with status 7", "--target-command", "exit 7");
+        assertUsageError("mutually exclusive", "--targets-file", file, "--target-depth", 1);
+        assertUsageError("{seed}", "--seeds", "1-2");
+    }
+
+    @Test
+    void dividesTheHistoryAmongCopiesOfTheGraphForEachSeed() throws IOException {
+        for (int index = 0; index < 600; index++) {
+            addCommit("main", "Li", index, 1, "lib/x");
+        }
+        createRepository();
+
+        runCommand(
+                        "workload",
+                        "import",
+                        directory,
+                        "--targets-file",
+                        writeTargetsFile(),
+                        "--mean-dependencies",
+                        10,
+                        "--seeds",
+                        "1-2",
+                        "-o",
+                        directory.resolve("{seed}.jsonl"))
+                .assertSuccess();
+
+        for (int seed = 1; seed <= 2; seed++) {
+            Workload workload = WorkloadFile.readWorkload(directory.resolve(seed + ".jsonl"));
+            assertThat(workload.header().seed()).isEqualTo(seed);
+            assertThat(workload.changes()).map(WorkloadChange::id).hasSize(600).doesNotHaveDuplicates();
+            assertThat(Oracle.computeMeanDependencyCount(workload)).isBetween(9.0, 11.0);
+        }
+    }
+
+    @Test
     void namesTheCauseOfBadInput() throws IOException {
         assertUsageError("not a git repository");
         addCommit("main", "Li", 1, 1, "a");
@@ -108,6 +167,16 @@ class ImportCommandTest {
         assertUsageError("bad revision 'absent'", "--revision", "absent");
         assertUsageError("no commit of HEAD", "--exclude", ".");
         assertUsageError("mutually exclusive", "--target-depth", 1, "--mean-dependencies", 3);
+    }
+
+    private Path writeTargetsFile() throws IOException {
+        return Files.writeString(directory.resolve("targets.yaml"), """
+                format: mergeq-targets/1
+                targets:
+                  - {name: lib, paths: [lib]}
+                  - {name: app, paths: [app], dependencies: [lib]}
+                  - {name: tool, paths: [tool]}
+                """);
     }
 
     private void assertUsageError(String expectedMessage, Object... flags) {

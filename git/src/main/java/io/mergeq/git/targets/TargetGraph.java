@@ -33,6 +33,10 @@ final class TargetGraph {
         return targets.isEmpty();
     }
 
+    List<String> listNames() {
+        return targets.stream().map(Target::name).distinct().sorted().toList();
+    }
+
     Set<String> getDependencies(String name) {
         return dependencies.getOrDefault(name, Set.of());
     }

@@ -71,10 +71,7 @@ final class GroundTruthGenerator {
         } else if (sampler.drawBoolean(load.getValue(EPISODE_DEFECT_RATE))) {
             defects.addAll(drawDefects(getWaveTargets(change), null, null));
         }
-        // Without a draw at rate 0, the other loads keep their workloads.
-        if (defects.isEmpty()
-                && load.getValue(INTERMITTENT_RATE) > 0
-                && sampler.drawBoolean(load.getValue(INTERMITTENT_RATE))) {
+        if (defects.isEmpty() && sampler.drawIfEnabled(load.getValue(INTERMITTENT_RATE))) {
             defects.add(new Defect(sampler.drawElement(change.targets()), null, null, 1, INTERMITTENT_PROBABILITY));
         }
         drawOverlappingChange(change, recentChanges, load.getValue(CONFLICT_RATE) * defectFactor)

@@ -11,13 +11,16 @@ import java.util.function.Function;
  * The statistical description of a load.
  *
  * @param values the parameters that are set; the others have their defaults
+ * @param distributions the parameters that are drawn for each seed instead
  */
-public record LoadDescription(String name, Map<LoadParameter, Double> values) {
+public record LoadDescription(
+        String name, Map<LoadParameter, Double> values, Map<LoadParameter, ValueDistribution> distributions) {
     private static final String FORMAT = "mergeq-load/1";
 
     public LoadDescription {
         values = Map.copyOf(values);
         values.forEach(LoadParameter::checkValue);
+        distributions = Map.copyOf(distributions);
     }
 
     /** Reads a YAML description. Any error is a {@link ConfigException} with the file, line and field. */
@@ -25,13 +28,12 @@ public record LoadDescription(String name, Map<LoadParameter, Double> values) {
         return YamlSection.readFile(file, FORMAT, section -> {
             String name = section.findValue("name", Function.identity()).orElse(String.valueOf(file.getFileName()));
             Profile profile = section.findValue("profile", Profile::parseName).orElse(Profile.PEAK);
-            Map<LoadParameter, Double> values =
-                    new HashMap<>(profile.getDescription().values());
+            Map<LoadParameter, Double> values = new HashMap<>();
             for (LoadParameter parameter : LoadParameter.values()) {
                 section.findValue(parameter.getFieldName(), parameter::parseValue)
                         .ifPresent(value -> values.put(parameter, value));
             }
-            return new LoadDescription(name, values);
+            return profile.getDescription().withName(name).withValues(values);
         });
     }
 
@@ -42,11 +44,30 @@ public record LoadDescription(String name, Map<LoadParameter, Double> values) {
     public LoadDescription withValues(Map<LoadParameter, Double> overrides) {
         Map<LoadParameter, Double> merged = new HashMap<>(values);
         merged.putAll(overrides);
-        return new LoadDescription(name, merged);
+        Map<LoadParameter, ValueDistribution> remaining = new HashMap<>(distributions);
+        remaining.keySet().removeAll(overrides.keySet());
+        return new LoadDescription(name, merged, remaining);
     }
 
+    public LoadDescription withName(String newName) {
+        return new LoadDescription(newName, values, distributions);
+    }
+
+    /** Returns the description for {@code seed}, which has no distributions. Fixing one parameter changes no other's draw. */
+    public LoadDescription drawValues(long seed) {
+        Map<LoadParameter, Double> drawn = new HashMap<>();
+        distributions.forEach((parameter, distribution) -> drawn.put(
+                parameter,
+                distribution.getValue(new Sampler(seed, parameter.name().hashCode()).drawUniform(0, 1))));
+        return withValues(drawn);
+    }
+
+    /** Returns the value of {@code parameter}, or the median of its distribution. */
     public double getValue(LoadParameter parameter) {
-        return values.getOrDefault(parameter, parameter.getDefaultValue());
+        ValueDistribution distribution = distributions.get(parameter);
+        return distribution != null
+                ? distribution.getValue(0.5)
+                : values.getOrDefault(parameter, parameter.getDefaultValue());
     }
 
     public int getInteger(LoadParameter parameter) {

@@ -46,6 +46,8 @@ public enum LoadParameter {
     MIN_FLAKE_FRACTION(1, FRACTION, "Earliest fraction of a build at which a flake fails it"),
     REPORT_FAILED_TARGETS(1, BOOLEAN, "Whether a failed build names targets"),
     MAX_FAILED_TARGETS(1, ofInteger(1, 100), "Most targets that one defect breaks and one failed build names"),
+    HINT_RATE(0, FRACTION, "Fraction of defects whose failures have a hint"),
+    HINT_ERROR_RATE(0, FRACTION, "Fraction of those hints that name a wrong change"),
 
     EPISODE_START_S(5400, SECONDS, "Start of the first episode"),
     EPISODE_DURATION_S(1800, SECONDS, "Length of each episode"),
@@ -63,10 +65,17 @@ public enum LoadParameter {
     INTERMITTENT_RATE(0, FRACTION, "Fraction of changes with a defect that shows in half of their builds"),
     OUTAGE_START_S(5400, SECONDS, "Start of an outage in which every build fails"),
     OUTAGE_DURATION_S(0, SECONDS, "Length of that outage"),
+    OUTAGE_DETECT_FRACTION(0.05, FRACTION, "Fraction of a build after which that outage fails it"),
     BREAKAGE_START_S(14_400, SECONDS, "Time at which the second most popular target breaks on the mainline"),
     BREAKAGE_DURATION_S(0, SECONDS, "Time until that target is repaired"),
 
     PACKAGE_GRAPH(0, BOOLEAN, "Whether targets are packages that depend on each other, and stacks arrive whole"),
+    PAIR_CONFLICT_RATE(
+            0, FRACTION, "With a package graph, probability of a conflict with each recent edit of the same package"),
+    COMPILE_ERROR_RATE(
+            0, FRACTION, "With a package graph, fraction of defects that fail early on every affected target"),
+    GRAPH_SEED(1, ofInteger(0, 1_000_000_000), "With a package graph, the seed of its structure"),
+    DENSE_EDIT_RATE(0, FRACTION, "With a package graph, fraction of edits to a second, densely connected project"),
     LIBRARY_EDIT_RATE(0, FRACTION, "With a package graph, fraction of edits to the most depended-on packages"),
     ROOT_EDIT_RATE(0, FRACTION, "With a package graph, fraction of edits that affect every package"),
     EPISODE_HOT_EDIT_RATE(0, FRACTION, "With a package graph, fraction of an episode's edits that go to one package"),

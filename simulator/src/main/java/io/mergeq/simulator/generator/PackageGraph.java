@@ -1,5 +1,6 @@
 package io.mergeq.simulator.generator;
 
+import static io.mergeq.simulator.generator.LoadParameter.GRAPH_SEED;
 import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.ZIPF_EXPONENT;
 import static io.mergeq.simulator.generator.LoadParameter.ZIPF_OFFSET;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Packages that depend on packages of lower index, and how often each is edited. Both are the same for every seed. */
+/** Packages that depend on packages of lower index, and how often each is edited. The last packages form a second project, in which most changes overlap. */
 final class PackageGraph implements TargetRanking {
     /** The packages of lowest index, on which most others depend. They have no popularity rank. */
     static final int LIBRARY_COUNT = 40;
@@ -19,7 +20,8 @@ final class PackageGraph implements TargetRanking {
     private static final int MAX_PACKAGE_COUNT = 30_000;
     private static final int INDEPENDENT_PACKAGE_COUNT = 11;
     private static final List<Integer> DIRECT_DEPENDENCY_COUNTS = List.of(0, 1, 1, 2);
-    private static final long STRUCTURE_SEED = 1;
+    private static final int DENSE_PACKAGE_COUNT = 250;
+    private static final List<Integer> DENSE_DEPENDENCY_COUNTS = List.of(2, 3, 4);
 
     private final BitSet[] affectedByPackage;
     private final List<Integer> packagesByRank;
@@ -29,16 +31,11 @@ final class PackageGraph implements TargetRanking {
         int packageCount = load.getInteger(TARGET_COUNT);
         FieldChecks.requireRange(
                 "target_count (with package_graph)", packageCount, 2 * LIBRARY_COUNT, MAX_PACKAGE_COUNT);
-        Sampler sampler = new Sampler(STRUCTURE_SEED, 0);
-        affectedByPackage = Stream.generate(BitSet::new).limit(packageCount).toArray(BitSet[]::new);
-        for (int index = packageCount - 1; index >= 0; index--) {
-            affectedByPackage[index].set(index);
-            int dependencyCount = index < INDEPENDENT_PACKAGE_COUNT ? 0 : sampler.drawElement(DIRECT_DEPENDENCY_COUNTS);
-            for (int draw = 0; draw < dependencyCount; draw++) {
-                affectedByPackage[(int) (index * StrictMath.pow(sampler.drawUniform(0, 1), 3))].or(
-                        affectedByPackage[index]);
-            }
-        }
+        Sampler sampler = new Sampler(load.getInteger(GRAPH_SEED), 0);
+        affectedByPackage = Stream.generate(BitSet::new)
+                .limit(packageCount + DENSE_PACKAGE_COUNT)
+                .toArray(BitSet[]::new);
+        drawDependencies(0, packageCount, DIRECT_DEPENDENCY_COUNTS, sampler);
         packagesByRank = sampler.drawPermutation(
                 IntStream.range(LIBRARY_COUNT, packageCount).boxed().toList());
         cumulativeWeights = new double[packagesByRank.size()];
@@ -46,6 +43,19 @@ final class PackageGraph implements TargetRanking {
         for (int rank = 0; rank < cumulativeWeights.length; rank++) {
             totalWeight += StrictMath.pow(rank + load.getValue(ZIPF_OFFSET), -load.getValue(ZIPF_EXPONENT));
             cumulativeWeights[rank] = totalWeight;
+        }
+        drawDependencies(packageCount, DENSE_PACKAGE_COUNT, DENSE_DEPENDENCY_COUNTS, sampler);
+    }
+
+    private void drawDependencies(int firstPackage, int packageCount, List<Integer> dependencyCounts, Sampler sampler) {
+        for (int index = packageCount - 1; index >= 0; index--) {
+            BitSet affected = affectedByPackage[firstPackage + index];
+            affected.set(firstPackage + index);
+            int dependencyCount = index < INDEPENDENT_PACKAGE_COUNT ? 0 : sampler.drawElement(dependencyCounts);
+            for (int draw = 0; draw < dependencyCount; draw++) {
+                affectedByPackage[firstPackage + (int) (index * StrictMath.pow(sampler.drawUniform(0, 1), 3))].or(
+                        affected);
+            }
         }
     }
 
@@ -62,6 +72,12 @@ final class PackageGraph implements TargetRanking {
         int index = Arrays.binarySearch(
                 cumulativeWeights, sampler.drawUniform(0, cumulativeWeights[cumulativeWeights.length - 1]));
         return getPackage(index < 0 ? -index - 1 : index);
+    }
+
+    int drawDensePackage(Sampler sampler) {
+        return affectedByPackage.length
+                - DENSE_PACKAGE_COUNT
+                + (int) (DENSE_PACKAGE_COUNT * StrictMath.pow(sampler.drawUniform(0, 1), 1.3));
     }
 
     /** Returns {@code editedPackages} and everything that depends on them. */

@@ -5,9 +5,12 @@ import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.BUDGET;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
+import static io.mergeq.simulator.generator.LoadParameter.CANCEL_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.CHANGES_PER_HOUR;
+import static io.mergeq.simulator.generator.LoadParameter.COMPILE_ERROR_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.CONFLICT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.DENSE_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.DRIFT_DEFECT_FACTOR;
 import static io.mergeq.simulator.generator.LoadParameter.DRIFT_DURATION_FACTOR;
 import static io.mergeq.simulator.generator.LoadParameter.DRIFT_FLAKE_FACTOR;
@@ -22,6 +25,7 @@ import static io.mergeq.simulator.generator.LoadParameter.EPISODE_RATE_FACTOR;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKE_PROBABILITY;
 import static io.mergeq.simulator.generator.LoadParameter.FLAKY_TARGET_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.GRAPH_SEED;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 import static io.mergeq.simulator.generator.LoadParameter.INTERMITTENT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
@@ -31,8 +35,11 @@ import static io.mergeq.simulator.generator.LoadParameter.MEAN_STACK_LENGTH;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_DETECT_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.MIN_FLAKE_FRACTION;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DETECT_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
+import static io.mergeq.simulator.generator.LoadParameter.PAIR_CONFLICT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.PREREQUISITE_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.REVERSE_DEPENDENCY_COUNT;
@@ -42,6 +49,9 @@ import static io.mergeq.simulator.generator.LoadParameter.TARGET_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.WIDE_CHANGE_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.ZIPF_OFFSET;
 
+import io.mergeq.simulator.generator.ValueDistribution.Choice;
+import io.mergeq.simulator.generator.ValueDistribution.Uniform;
+import io.mergeq.simulator.generator.ValueDistribution.UniformInteger;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -171,16 +181,44 @@ public enum Profile {
                     EPISODE_INTERVAL_S,
                     86_400.0)),
     INCIDENTS(LAYERED, Map.of(HOURS, 6.0, OUTAGE_DURATION_S, 600.0, BREAKAGE_DURATION_S, 1800.0)),
-    INTERMITTENT(LAYERED, Map.of(LIBRARY_EDIT_RATE, 0.005, INTERMITTENT_RATE, 0.01));
+    INTERMITTENT(LAYERED, Map.of(LIBRARY_EDIT_RATE, 0.005, INTERMITTENT_RATE, 0.01)),
+    LATE_OUTAGE(LAYERED, Map.of(OUTAGE_START_S, 9000.0, OUTAGE_DURATION_S, 1200.0, OUTAGE_DETECT_FRACTION, 0.8)),
+    MIXED(
+            LAYERED,
+            Map.of(CONFLICT_RATE, 0.003, COMPILE_ERROR_RATE, 0.4),
+            Map.ofEntries(
+                    Map.entry(CHANGES_PER_HOUR, new Uniform(950, 1200)),
+                    Map.entry(GRAPH_SEED, new UniformInteger(1_000_000_000)),
+                    Map.entry(TARGET_COUNT, Choice.of(800, 1500, 3000)),
+                    Map.entry(ZIPF_OFFSET, new Uniform(2.5, 6)),
+                    Map.entry(LIBRARY_EDIT_RATE, new Uniform(0.005, 0.02)),
+                    Map.entry(ROOT_EDIT_RATE, Choice.of(0, 0.002, 0.008)),
+                    Map.entry(DENSE_EDIT_RATE, Choice.of(0, 0.1, 0.2)),
+                    Map.entry(STACK_RATE, new Uniform(0, 0.15)),
+                    Map.entry(CANCEL_RATE, new Uniform(0.01, 0.02)),
+                    Map.entry(DEFECT_RATE, new Uniform(0.02, 0.05)),
+                    Map.entry(INTERMITTENT_RATE, new Uniform(0, 0.004)),
+                    Map.entry(FLAKE_PROBABILITY, new Uniform(0.003, 0.016)),
+                    Map.entry(PAIR_CONFLICT_RATE, new Uniform(0.0007, 0.002)),
+                    Map.entry(PREREQUISITE_RATE, new Uniform(0, 0.03))));
 
     private final LoadDescription description;
 
     Profile(Map<LoadParameter, Double> values) {
-        this.description = new LoadDescription(name().toLowerCase(Locale.ROOT).replace('_', '-'), values);
+        this(values, Map.of());
+    }
+
+    Profile(Map<LoadParameter, Double> values, Map<LoadParameter, ValueDistribution> distributions) {
+        this.description =
+                new LoadDescription(name().toLowerCase(Locale.ROOT).replace('_', '-'), values, distributions);
     }
 
     Profile(Profile base, Map<LoadParameter, Double> overrides) {
-        this(base.description.withValues(overrides).values());
+        this(base, overrides, Map.of());
+    }
+
+    Profile(Profile base, Map<LoadParameter, Double> overrides, Map<LoadParameter, ValueDistribution> distributions) {
+        this(base.description.withValues(overrides).values(), distributions);
     }
 
     public static Optional<Profile> findByName(String name) {

@@ -20,6 +20,11 @@ final class Sampler {
         return random.nextDouble() < probability;
     }
 
+    /** Like {@link #drawBoolean}, but consumes no value if {@code probability} is 0, so that later draws stay the same. */
+    boolean drawIfEnabled(double probability) {
+        return probability > 0 && drawBoolean(probability);
+    }
+
     int drawIndex(int size) {
         return random.nextInt(size);
     }

@@ -4,6 +4,7 @@ import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.BOT_WAVE_COUNT;
 import static io.mergeq.simulator.generator.LoadParameter.CHANGES_PER_HOUR;
 import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.DENSE_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.EPISODE_HOT_EDIT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 import static io.mergeq.simulator.generator.LoadParameter.LIBRARY_EDIT_RATE;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
-/** Draws when stacks arrive in a {@link PackageGraph}, and which packages each of their changes affects. */
+/** Draws when stacks arrive in a {@link PackageGraph}, and which packages each of their changes edits. */
 record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline, Sampler sampler) {
     private static final int MAX_STACK_LENGTH = 8;
     private static final double REPEATED_EDIT_PROBABILITY = 0.5;
@@ -29,8 +30,8 @@ record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline
     private static final double BOT_WAVE_DURATION_S = 300;
     private static final List<Double> BOT_DEFECT_RATES = List.of(0.5, 0.0, 0.25);
 
-    /** One submission. {@code ownPackages} has, for each change, what it affects apart from its stack ancestors. */
-    record Arrival(double submitS, String author, List<BitSet> ownPackages, double defectRate) {}
+    /** One submission. {@code editedPackages} has an element for each change. */
+    record Arrival(double submitS, String author, List<BitSet> editedPackages, double defectRate) {}
 
     List<Arrival> drawArrivals(long seed) {
         double meanLength = IntStream.range(0, MAX_STACK_LENGTH)
@@ -62,7 +63,7 @@ record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline
     private Arrival drawBotChange(int waveIndex) {
         double startS = load.getValue(HOURS) * 3600 * (waveIndex + 1) / (load.getInteger(BOT_WAVE_COUNT) + 1);
         BitSet edit = drawEdit(startS);
-        edit.or(graph.findAffectedPackages(IntStream.of(graph.getPackage(sampler.drawIndex(BOT_PACKAGE_COUNT)))));
+        edit.set(graph.getPackage(sampler.drawIndex(BOT_PACKAGE_COUNT)));
         double submitS = Sampler.roundToThousandths(startS + sampler.drawUniform(0, BOT_WAVE_DURATION_S));
         return new Arrival(submitS, "bot", List.of(edit), BOT_DEFECT_RATES.get(waveIndex % BOT_DEFECT_RATES.size()));
     }
@@ -72,6 +73,8 @@ record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline
         IntStream edited;
         if (timeline.isInEpisode(timeS) && sampler.drawBoolean(load.getValue(EPISODE_HOT_EDIT_RATE))) {
             edited = IntStream.concat(IntStream.of(graph.getPackage(0)), popularPackages.limit(sampler.drawIndex(2)));
+        } else if (sampler.drawIfEnabled(load.getValue(DENSE_EDIT_RATE))) {
+            edited = IntStream.of(graph.drawDensePackage(sampler));
         } else if (sampler.drawBoolean(load.getValue(ROOT_EDIT_RATE))) {
             edited = IntStream.range(0, load.getInteger(TARGET_COUNT));
         } else if (sampler.drawBoolean(load.getValue(LIBRARY_EDIT_RATE))) {
@@ -79,6 +82,6 @@ record StackArrivals(LoadDescription load, PackageGraph graph, Timeline timeline
         } else {
             edited = popularPackages.limit(sampler.drawElement(EDIT_COUNTS));
         }
-        return graph.findAffectedPackages(edited);
+        return edited.collect(BitSet::new, BitSet::set, BitSet::or);
     }
 }

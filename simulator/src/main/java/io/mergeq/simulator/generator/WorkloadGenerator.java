@@ -6,10 +6,13 @@ import static io.mergeq.simulator.generator.LoadParameter.BREAKAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.BUDGET;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_DELAY_S;
 import static io.mergeq.simulator.generator.LoadParameter.CANCEL_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.HINT_ERROR_RATE;
+import static io.mergeq.simulator.generator.LoadParameter.HINT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.MAX_WARMUP_S;
 import static io.mergeq.simulator.generator.LoadParameter.MEAN_STACK_LENGTH;
+import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DETECT_FRACTION;
 import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_DURATION_S;
 import static io.mergeq.simulator.generator.LoadParameter.OUTAGE_START_S;
 import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
@@ -17,6 +20,7 @@ import static io.mergeq.simulator.generator.LoadParameter.REPORT_FAILED_TARGETS;
 import static io.mergeq.simulator.generator.LoadParameter.STACK_RATE;
 
 import io.mergeq.api.simulation.Incident;
+import io.mergeq.api.simulation.SimulatedHints;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadHeader;
@@ -64,7 +68,8 @@ public final class WorkloadGenerator {
     }
 
     /** Throws an {@link IllegalArgumentException} if the parameters are inconsistent or exceed a size limit. */
-    public static Workload generateWorkload(LoadDescription load, long seed) {
+    public static Workload generateWorkload(LoadDescription description, long seed) {
+        LoadDescription load = description.drawValues(seed);
         if (load.getValue(PACKAGE_GRAPH) != 0) {
             rejectParameters(load, MonorepoGenerator.UNUSED_PARAMETERS, "has no effect with package_graph");
             return MonorepoGenerator.generateWorkload(load, seed);
@@ -98,14 +103,22 @@ public final class WorkloadGenerator {
                 warmupS,
                 load.getValue(REPORT_FAILED_TARGETS) != 0,
                 load.getInteger(MAX_FAILED_TARGETS),
-                createIncidents(load, ranking));
+                createIncidents(load, ranking),
+                List.of(),
+                load.getValue(HINT_RATE) == 0
+                        ? null
+                        : new SimulatedHints(load.getValue(HINT_RATE), load.getValue(HINT_ERROR_RATE)));
     }
 
     private static List<Incident> createIncidents(LoadDescription load, TargetRanking ranking) {
         double outageS = load.getValue(OUTAGE_START_S);
         double breakageS = load.getValue(BREAKAGE_START_S);
         return Stream.of(
-                        new Incident(outageS, outageS + load.getValue(OUTAGE_DURATION_S), null, 0.05),
+                        new Incident(
+                                outageS,
+                                outageS + load.getValue(OUTAGE_DURATION_S),
+                                null,
+                                load.getValue(OUTAGE_DETECT_FRACTION)),
                         new Incident(
                                 breakageS,
                                 breakageS + load.getValue(BREAKAGE_DURATION_S),

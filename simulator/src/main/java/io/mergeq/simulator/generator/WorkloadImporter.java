@@ -1,8 +1,12 @@
 package io.mergeq.simulator.generator;
 
 import static io.mergeq.simulator.generator.LoadParameter.AUTHOR_COUNT;
+import static io.mergeq.simulator.generator.LoadParameter.DEFECT_RATE;
 import static io.mergeq.simulator.generator.LoadParameter.HOURS;
+import static io.mergeq.simulator.generator.LoadParameter.PACKAGE_GRAPH;
 
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.Workload;
 import io.mergeq.simulator.workload.WorkloadChange;
@@ -11,32 +15,39 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Builds a workload whose order, authors, sizes and targets come from commits, and whose ground truth is drawn. */
 public final class WorkloadImporter {
+    private static final int MAX_COPY_COUNT = 127;
+
+    /** Draws the ground truth of a change, whose {@code targets} include those of its stack ancestors. */
+    private interface SimulationSource {
+        SimulationSpec drawSimulation(
+                ArrivalScaling.Arrival arrival,
+                TargetEdit edit,
+                List<String> targets,
+                List<WorkloadChange> recentChanges);
+    }
+
     private final LoadDescription load;
     private final long seed;
     private final int maxStackLength;
     private final List<ImportedCommit> commits;
-    private final double lengthS;
-    private final double[] arrivalsS;
+    private final double[] poissonArrivalsS;
     private final int[] linesChanged;
     private final double[] sizeDeviations;
     private final Map<String, Integer> authorIndexes = new HashMap<>();
 
     private WorkloadImporter(List<ImportedCommit> commits, LoadDescription load, long seed, int maxStackLength) {
         this.maxStackLength = maxStackLength;
-        double[] poissonArrivalsS = WorkloadGenerator.drawArrivalsS(load, seed);
+        this.poissonArrivalsS = WorkloadGenerator.drawArrivalsS(load, seed);
         commits.forEach(this::getAuthorIndex);
         this.load = load.withValue(AUTHOR_COUNT, authorIndexes.size());
         this.seed = seed;
         this.commits = commits;
-        this.arrivalsS = ArrivalScaling.scaleArrivalsS(commits, poissonArrivalsS);
-        this.lengthS =
-                commits.size() < poissonArrivalsS.length ? arrivalsS[commits.size() - 1] : load.getValue(HOURS) * 3600;
         Sampler sampler = new Sampler(seed, -4);
         this.linesChanged = commits.stream()
                 .mapToInt(commit ->
@@ -59,13 +70,14 @@ public final class WorkloadImporter {
                     STACK_RATE,
                     MEAN_STACK_LENGTH,
                     DRIFT_TARGET_SHIFT -> false;
+            case PAIR_CONFLICT_RATE, COMPILE_ERROR_RATE -> true;
             default -> !MonorepoGenerator.OWN_PARAMETERS.contains(parameter);
         };
     }
 
     /** Returns the number of commits that fill the arrival period of {@code load}. */
     public static int getRequiredCommitCount(LoadDescription load, long seed) {
-        return WorkloadGenerator.drawArrivalsS(load, seed).length;
+        return WorkloadGenerator.drawArrivalsS(load.drawValues(seed), seed).length;
     }
 
     /**
@@ -80,26 +92,38 @@ public final class WorkloadImporter {
             LoadDescription load,
             long seed,
             int maxStackLength) {
-        WorkloadImporter importer = new WorkloadImporter(commits, load, seed, maxStackLength);
+        WorkloadImporter importer = new WorkloadImporter(commits, load.drawValues(seed), seed, maxStackLength);
+        if (granularity instanceof TargetGranularity.Graph graph) {
+            List<TargetEdit> edits = commits.stream().map(graph.findEdit()).toList();
+            return graph.meanCount() == null
+                    ? importer.createWorkload(edits, 1)
+                    : searchWorkload(
+                            MAX_COPY_COUNT - 1,
+                            graph.meanCount(),
+                            index -> importer.createWorkload(edits, MAX_COPY_COUNT - index));
+        }
         PathTree tree = new PathTree(commits);
         return granularity instanceof TargetGranularity.DirectoryDepth depth
                 ? importer.createWorkload(tree.groupByDepth(depth.maxDepth()))
-                : importer.searchGranularity(tree, ((TargetGranularity.MeanDependencies) granularity).meanCount());
+                : searchWorkload(
+                        commits.size(),
+                        ((TargetGranularity.MeanDependencies) granularity).meanCount(),
+                        commitCount -> importer.createWorkload(tree.groupByCommitCount(commitCount)));
     }
 
-    /** Bisects the commit count above which a directory is split; the dependency count grows with it. */
-    private Workload searchGranularity(PathTree tree, double expectedMeanCount) {
-        int bestCommitCount = 0;
+    /** Bisects the arguments of {@code createWorkload} from 0 to {@code maxArgument}; the dependency count grows with them. */
+    private static Workload searchWorkload(
+            int maxArgument, double expectedMeanCount, IntFunction<Workload> createWorkload) {
+        int bestArgument = 0;
         double bestError = Double.POSITIVE_INFINITY;
         int lower = 0;
-        int upper = commits.size();
+        int upper = maxArgument;
         while (lower <= upper) {
             int middle = (lower + upper) / 2;
-            double error = Oracle.computeMeanDependencyCount(createWorkload(tree.groupByCommitCount(middle)))
-                    - expectedMeanCount;
+            double error = Oracle.computeMeanDependencyCount(createWorkload.apply(middle)) - expectedMeanCount;
             if (Math.abs(error) < bestError) {
                 bestError = Math.abs(error);
-                bestCommitCount = middle;
+                bestArgument = middle;
             }
             if (error < 0) {
                 lower = middle + 1;
@@ -107,41 +131,91 @@ public final class WorkloadImporter {
                 upper = middle - 1;
             }
         }
-        return createWorkload(tree.groupByCommitCount(bestCommitCount));
+        return createWorkload.apply(bestArgument);
     }
 
     private Workload createWorkload(List<List<String>> targetsByCommit) {
-        TargetRanking ranking = rankTargets(targetsByCommit);
-        GroundTruthGenerator groundTruth =
-                new GroundTruthGenerator(load, seed, new Timeline(load), ranking, new Sampler(seed, -2));
+        return createWorkload(
+                targetsByCommit.stream()
+                        .map(targets -> new TargetEdit(targets, targets))
+                        .toList(),
+                1);
+    }
+
+    private Workload createWorkload(List<TargetEdit> editsByCommit, int copyCount) {
+        List<ArrivalScaling.Arrival> arrivals =
+                ArrivalScaling.drawArrivals(commits, poissonArrivalsS, copyCount, new Sampler(seed, -5));
+        List<TargetEdit> edits = new ArrayList<>(editsByCommit);
+        if (copyCount > 1) {
+            arrivals.forEach(arrival -> edits.set(
+                    arrival.commitIndex(),
+                    edits.get(arrival.commitIndex()).withPrefix("copy" + arrival.copyIndex() + "/")));
+        }
+        TargetRanking ranking =
+                rankTargets(edits.stream().map(TargetEdit::affected).toList());
+        SimulationSource groundTruth = createSimulationSource(ranking);
         Sampler sampler = new Sampler(seed, -1);
         List<WorkloadChange> changes = new ArrayList<>();
         RecentChangeWindow window = new RecentChangeWindow(changes);
-        int stackLength = 0;
-        for (int index = 0; index < commits.size(); index++) {
+        WorkloadChange[] latestByCopy = new WorkloadChange[copyCount];
+        int[] stackLengths = new int[copyCount];
+        for (ArrivalScaling.Arrival arrival : arrivals) {
+            int index = arrival.commitIndex();
+            int copyIndex = arrival.copyIndex();
             ImportedCommit commit = commits.get(index);
-            double submitS = arrivalsS[index];
-            WorkloadChange parent = index > 0
-                            && stackLength < maxStackLength
-                            && commits.get(index - 1).author().equals(commit.author())
-                    ? changes.get(index - 1)
+            WorkloadChange latest = latestByCopy[copyIndex];
+            WorkloadChange parent = latest != null
+                            && stackLengths[copyIndex] < maxStackLength
+                            && latest.author().equals(commit.author())
+                    ? latest
                     : null;
-            stackLength = parent == null ? 1 : stackLength + 1;
-            SortedSet<String> targets = new TreeSet<>(targetsByCommit.get(index));
-            targets.addAll(parent == null ? List.of() : parent.targets());
-            ChangeDraft draft =
-                    new ChangeDraft(submitS, getAuthorIndex(commit), targetsByCommit.get(index), sizeDeviations[index]);
-            changes.add(new WorkloadChange(
+            stackLengths[copyIndex] = parent == null ? 1 : stackLengths[copyIndex] + 1;
+            List<String> targets = parent == null
+                    ? edits.get(index).affected()
+                    : Stream.concat(edits.get(index).affected().stream(), parent.targets().stream())
+                            .distinct()
+                            .sorted()
+                            .toList();
+            latestByCopy[copyIndex] = new WorkloadChange(
                     commit.id(),
-                    submitS,
+                    arrival.submitS(),
                     commit.author(),
-                    List.copyOf(targets),
+                    targets,
                     linesChanged[index],
                     parent == null ? null : parent.id(),
-                    WorkloadGenerator.drawCancelS(load, sampler, submitS),
-                    groundTruth.drawSimulation(draft, window.getRecentChanges(submitS))));
+                    WorkloadGenerator.drawCancelS(load, sampler, arrival.submitS()),
+                    groundTruth.drawSimulation(
+                            arrival, edits.get(index), targets, window.getRecentChanges(arrival.submitS())));
+            changes.add(latestByCopy[copyIndex]);
         }
+        double lengthS = commits.size() < poissonArrivalsS.length
+                ? poissonArrivalsS[commits.size() - 1]
+                : load.getValue(HOURS) * 3600;
         return new Workload(WorkloadGenerator.createHeader(load, seed, lengthS, ranking), changes);
+    }
+
+    /** Returns the causes of failure of the generator that {@code load} selects. */
+    private SimulationSource createSimulationSource(TargetRanking ranking) {
+        Sampler sampler = new Sampler(seed, -2);
+        if (load.getValue(PACKAGE_GRAPH) == 0) {
+            GroundTruthGenerator groundTruth =
+                    new GroundTruthGenerator(load, seed, new Timeline(load), ranking, sampler);
+            return (arrival, edit, targets, recentChanges) -> groundTruth.drawSimulation(
+                    new ChangeDraft(
+                            arrival.submitS(),
+                            getAuthorIndex(commits.get(arrival.commitIndex())),
+                            edit.affected(),
+                            sizeDeviations[arrival.commitIndex()]),
+                    recentChanges);
+        }
+        PackageGroundTruth groundTruth = new PackageGroundTruth(load, ranking, sampler);
+        return (arrival, edit, targets, recentChanges) -> {
+            double defectProbability = PackageGroundTruth.computeDefectProbability(
+                    load.getValue(DEFECT_RATE), sizeDeviations[arrival.commitIndex()], targets);
+            List<Defect> defects = groundTruth.drawDefects(
+                    commits.get(arrival.commitIndex()).id(), edit, defectProbability, recentChanges);
+            return groundTruth.drawSimulation(arrival.submitS(), targets, defects);
+        };
     }
 
     private int getAuthorIndex(ImportedCommit commit) {

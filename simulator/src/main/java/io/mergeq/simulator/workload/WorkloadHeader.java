@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.mergeq.api.simulation.FieldChecks;
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.api.simulation.SimulatedFarm;
+import io.mergeq.api.simulation.SimulatedHints;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param warmupS changes submitted before this time are excluded from latency percentiles
  * @param maxFailedTargets the most targets that a failed build names if {@code reportFailedTargets} is true
+ * @param hints null if failed builds have no hints
  */
 public record WorkloadHeader(
         String format,
@@ -26,7 +28,8 @@ public record WorkloadHeader(
         boolean reportFailedTargets,
         int maxFailedTargets,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WorkloadControl> controls) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<WorkloadControl> controls,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulatedHints hints) {
     public static final String FORMAT = "workload/1";
 
     public WorkloadHeader {
@@ -41,7 +44,7 @@ public record WorkloadHeader(
         controls = List.copyOf(controls);
     }
 
-    /** Creates a header without controls. */
+    /** Creates a header without controls and hints. */
     public WorkloadHeader(
             String format,
             String name,
@@ -62,7 +65,8 @@ public record WorkloadHeader(
                 reportFailedTargets,
                 maxFailedTargets,
                 incidents,
-                List.of());
+                List.of(),
+                null);
     }
 
     @JsonCreator
@@ -76,7 +80,8 @@ public record WorkloadHeader(
             @JsonProperty("report_failed_targets") @Nullable Boolean reportFailedTargets,
             @JsonProperty("max_failed_targets") @Nullable Integer maxFailedTargets,
             @JsonProperty("incidents") @Nullable List<Incident> incidents,
-            @JsonProperty("controls") @Nullable List<WorkloadControl> controls) {
+            @JsonProperty("controls") @Nullable List<WorkloadControl> controls,
+            @JsonProperty("hints") @Nullable SimulatedHints hints) {
         checkFormat(format);
         return new WorkloadHeader(
                 format,
@@ -88,11 +93,12 @@ public record WorkloadHeader(
                 Objects.requireNonNullElse(reportFailedTargets, true),
                 Objects.requireNonNullElse(maxFailedTargets, 1),
                 Objects.requireNonNullElse(incidents, List.of()),
-                Objects.requireNonNullElse(controls, List.of()));
+                Objects.requireNonNullElse(controls, List.of()),
+                hints);
     }
 
     public SimulatedFarm createFarm() {
-        return new SimulatedFarm(SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents);
+        return new SimulatedFarm(SimulatedFarm.DEFAULT_MAINLINE_CHECK_S, 0, incidents, hints);
     }
 
     WorkloadHeader withBudget(int newBudget) {
@@ -106,7 +112,8 @@ public record WorkloadHeader(
                 reportFailedTargets,
                 maxFailedTargets,
                 incidents,
-                controls);
+                controls,
+                hints);
     }
 
     public WorkloadHeader withControls(List<WorkloadControl> newControls) {
@@ -120,7 +127,8 @@ public record WorkloadHeader(
                 reportFailedTargets,
                 maxFailedTargets,
                 incidents,
-                newControls);
+                newControls,
+                hints);
     }
 
     private static void checkFormat(@Nullable String format) {

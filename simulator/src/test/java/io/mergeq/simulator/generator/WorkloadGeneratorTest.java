@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.Incident;
+import io.mergeq.api.simulation.SimulatedHints;
 import io.mergeq.simulator.Oracle;
 import io.mergeq.simulator.workload.WorkloadChange;
 import io.mergeq.simulator.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +152,43 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void mixedHasEveryCauseOfFailureAndOtherParametersForEachSeed() {
+        LoadDescription mixed = Profile.MIXED.getDescription();
+        List<WorkloadChange> changes = new ArrayList<>();
+        for (int seed = 1; seed <= 5; seed++) {
+            changes.addAll(WorkloadGenerator.generateWorkload(mixed, seed).changes());
+            assertThat(mixed.drawValues(seed).getValue(LoadParameter.GRAPH_SEED))
+                    .isNotEqualTo(mixed.drawValues(seed + 1).getValue(LoadParameter.GRAPH_SEED));
+            assertThat(mixed.withValue(LoadParameter.DEFECT_RATE, 0.5).drawValues(seed))
+                    .isEqualTo(mixed.drawValues(seed).withValue(LoadParameter.DEFECT_RATE, 0.5));
+        }
+
+        assertThat(computeDefectShare(changes, defect -> defect.with() != null)).isBetween(0.004, 0.025);
+        assertThat(computeDefectShare(changes, defect -> defect.without() != null))
+                .isBetween(0.002, 0.02);
+        assertThat(computeDefectShare(changes, defect -> defect.probability() != null))
+                .isBetween(0.0005, 0.004);
+        assertThat(computeDefectShare(changes, defect -> defect.detectFraction() < 0.3))
+                .isBetween(0.005, 0.03);
+    }
+
+    @Test
+    void writesTheLateOutageAndTheHintsToTheHeader(@TempDir Path directory) throws IOException {
+        LoadDescription load = Profile.LATE_OUTAGE
+                .getDescription()
+                .withValues(Map.of(
+                        LoadParameter.HOURS, 0.1, LoadParameter.HINT_RATE, 0.5, LoadParameter.HINT_ERROR_RATE, 0.1));
+        Path file = directory.resolve("workload.jsonl");
+
+        WorkloadFile.writeWorkload(WorkloadGenerator.generateWorkload(load, 1), file);
+
+        assertThat(WorkloadFile.readWorkload(file).header()).satisfies(header -> {
+            assertThat(header.incidents()).containsExactly(new Incident(9000, 10_200, null, 0.8));
+            assertThat(header.hints()).isEqualTo(new SimulatedHints(0.5, 0.1));
+        });
+    }
+
+    @Test
     void refusesAParameterThatItsGeneratorIgnores() {
         assertThatThrownBy(() -> WorkloadGenerator.generateWorkload(
                         Profile.PEAK.getDescription().withValue(LoadParameter.ROOT_EDIT_RATE, 0.1), 1))
@@ -173,6 +214,11 @@ class WorkloadGeneratorTest {
 
     private static double computeMean(List<WorkloadChange> changes, ToDoubleFunction<WorkloadChange> value) {
         return changes.stream().mapToDouble(value).average().orElseThrow();
+    }
+
+    private static double computeDefectShare(List<WorkloadChange> changes, Predicate<Defect> filter) {
+        return computeMean(
+                changes, change -> change.simulation().defects().stream().anyMatch(filter) ? 1 : 0);
     }
 
     private static double countDefects(WorkloadChange change) {

@@ -18,7 +18,11 @@ record BuildDraws(double flake, long flakeTarget, double duration, double flakeT
 
     /** Returns the value that decides whether the intermittent defects of change {@code changeId} are active in a build. */
     static double computeDefectDraw(long seed, String id, int ordinal, String changeId) {
-        return readFraction(ByteBuffer.wrap(computeSha256(seed + ":" + id + ":" + ordinal + ":" + changeId)));
+        return computeFraction(seed + ":" + id + ":" + ordinal + ":" + changeId);
+    }
+
+    static double computeFraction(String text) {
+        return readFraction(ByteBuffer.wrap(computeSha256(text)));
     }
 
     private static double readFraction(ByteBuffer digest) {

@@ -25,7 +25,15 @@ public final class BuildModel {
             Comparator.comparingDouble(Detection::fraction).thenComparing(Detection::target);
 
     /** A defect or incident that fails a build after {@code fraction} of its duration. An outage has an empty target. */
-    private record Detection(double fraction, String target) {}
+    private record Detection(
+            double fraction,
+            String target,
+            BuildRequest.@Nullable TreeChange owner,
+            @Nullable String partner) {
+        Detection(Defect defect, BuildRequest.TreeChange owner) {
+            this(defect.detectFraction(), defect.target(), owner, defect.with());
+        }
+    }
 
     private BuildModel() {}
 
@@ -45,10 +53,7 @@ public final class BuildModel {
         BuildReport report = BuildReport.of(BuildResult.PASSED);
         List<Detection> detections = Stream.concat(
                         streamIncidents(request, farm),
-                        isCheck
-                                ? Stream.empty()
-                                : findActiveDefects(request, getSpec).stream()
-                                        .map(defect -> new Detection(defect.detectFraction(), defect.target())))
+                        isCheck ? Stream.empty() : findActiveDefects(request, getSpec).stream())
                 .sorted(DETECTION_ORDER)
                 .toList();
         if (!detections.isEmpty()) {
@@ -61,27 +66,43 @@ public final class BuildModel {
             report = createFailure(Stream.of(Objects.requireNonNullElse(head.flakeTarget(), drawnTarget)), environment);
             durationS *= head.minFlakeFraction() + (1 - head.minFlakeFraction()) * draws.flakeTime();
         }
+        if (report.result() == BuildResult.FAILED && !isCheck && farm != null && farm.hints() != null) {
+            HintModel hints = new HintModel(
+                    farm.hints(), environment.seed(), request.changes(), change -> getHashId(change, getSpec));
+            report = report.withHints(computeHints(hints, request, detections.isEmpty() ? null : detections.get(0)));
+        }
         return new SimulatedBuild(report, toDuration(durationS), toDuration(environment.cancelDelayS()));
+    }
+
+    /** {@code detection} is null for a flake. */
+    private static List<ChangeId> computeHints(HintModel hints, BuildRequest request, @Nullable Detection detection) {
+        if (detection == null || detection.owner() == null) {
+            return hints.computeHints(hints.getHashId().apply(request.head()) + ":" + request.ordinal(), List.of());
+        }
+        return hints.computeHints(
+                hints.getHashId().apply(detection.owner()),
+                Stream.concat(Stream.of(detection.owner().id().value()), Stream.ofNullable(detection.partner()))
+                        .toList());
     }
 
     private static Stream<Detection> streamIncidents(BuildRequest request, @Nullable SimulatedFarm farm) {
         return Stream.ofNullable(farm)
                 .flatMap(present -> present.listActiveIncidents(request.fundedAtMs()).stream())
                 .filter(incident -> incident.target() == null || buildsTarget(request, incident.target()))
-                .map(incident ->
-                        new Detection(incident.detectFraction(), Objects.requireNonNullElse(incident.target(), "")));
+                .map(incident -> new Detection(
+                        incident.detectFraction(), Objects.requireNonNullElse(incident.target(), ""), null, null));
     }
 
     /** Returns the active defects on the head's targets. */
-    private static List<Defect> findActiveDefects(
+    private static List<Detection> findActiveDefects(
             BuildRequest request, Function<BuildRequest.TreeChange, SimulationSpec> getSpec) {
-        List<Defect> defects = new ArrayList<>();
+        List<Detection> defects = new ArrayList<>();
         for (BuildRequest.TreeChange change : request.changes()) {
             for (Defect defect : getSpec.apply(change).defects()) {
                 if (buildsTarget(request, defect.target())
                         && isDrawn(defect, change, request, getSpec)
                         && defect.isActiveIn(id -> isInTree(request, new ChangeId(id)))) {
-                    defects.add(defect);
+                    defects.add(new Detection(defect, change));
                 }
             }
         }
@@ -92,7 +113,7 @@ public final class BuildModel {
                         && defect.probability() == null
                         && request.changes().stream()
                                 .anyMatch(change -> change.id().value().equals(defect.with()))) {
-                    defects.add(defect);
+                    defects.add(new Detection(defect, referrer));
                 }
             }
         }

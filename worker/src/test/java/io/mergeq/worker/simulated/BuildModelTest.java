@@ -6,6 +6,7 @@ import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.Incident;
 import io.mergeq.api.simulation.SimulatedFarm;
+import io.mergeq.api.simulation.SimulatedHints;
 import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.ledger.BuildId;
@@ -15,6 +16,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -113,8 +115,8 @@ class BuildModelTest {
             String expectedTarget,
             long expectedDurationMs) {
         long originMs = 1_800_000_000_000L;
-        SimulatedFarm farm =
-                new SimulatedFarm(1_110, 0, List.of(new Incident(10, 30, "t1", 0.5), new Incident(20, 30, null, 0.5)));
+        SimulatedFarm farm = new SimulatedFarm(
+                1_110, 0, List.of(new Incident(10, 30, "t1", 0.5), new Incident(20, 30, null, 0.5)), null);
         SimulationSpec spec = SimulationSpec.of(100, 1, List.of(Defect.of("t1")))
                 .withEnvironment(new SimulationEnvironment(0, null, 0, 1, List.of(), farm))
                 .withSpeedup(10)
@@ -138,6 +140,71 @@ class BuildModelTest {
         assertThat(build.report().result()).isEqualTo(expectedResult);
         assertThat(String.join("", build.report().failedTargets())).isEqualTo(expectedTarget);
         assertThat(build.duration()).hasMillis(expectedDurationMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"head,t1,,FAILED", "other,t1,,PASSED", "head,t9,,PASSED", "head,t1,1,PASSED"})
+    void landedConflictFailsTheChangeThatItNames(String with, String target, Double probability, BuildResult expected) {
+        SimulationSpec landed =
+                SimulationSpec.of(100, 0, List.of(new Defect(target, with, null, 0.5, probability), Defect.of("t1")));
+        BuildRequest request = new BuildRequest(
+                new BuildId(1),
+                BuildKind.SPECULATIVE,
+                0,
+                List.of("t1"),
+                List.of(new BuildRequest.TreeChange(new ChangeId("head"), SimulationPayloads.toPayload(PASSING))),
+                Set.of(),
+                null,
+                List.of(new BuildRequest.TreeChange(new ChangeId("landed"), SimulationPayloads.toPayload(landed))),
+                0);
+
+        SimulatedBuild build =
+                BuildModel.computeBuild(request, change -> SimulationPayloads.fromPayload(change.payload()));
+
+        assertThat(build.report().result()).isEqualTo(expected);
+        assertThat(build.duration()).hasSeconds(expected == BuildResult.FAILED ? 50 : 100);
+    }
+
+    @Test
+    void hintsNameTheCausesOfADefectAtTheConfiguredRates() {
+        SimulationSpec conflicting = SimulationSpec.of(100, 0, List.of(new Defect("t1", "c0", null, 1)));
+        List<Set<ChangeId>> hints = new ArrayList<>();
+        for (int seed = 0; seed < 2_000; seed++) {
+            SimulationSpec head = PASSING.withEnvironment(createHintEnvironment(seed, 0.5, 0.2));
+            List<ChangeId> first = computeBuild(0, Set.of(), PASSING, conflicting, head)
+                    .report()
+                    .hintedChanges();
+            assertThat(computeBuild(1, Set.of(), PASSING, conflicting, head)
+                            .report()
+                            .hintedChanges())
+                    .isEqualTo(first);
+            hints.add(Set.copyOf(first));
+        }
+
+        assertThat(Collections.frequency(hints, Set.of())).isBetween(920, 1_080);
+        assertThat(Collections.frequency(hints, Set.of(new ChangeId("c0"), new ChangeId("c1"))))
+                .isBetween(720, 880);
+        assertThat(Collections.frequency(hints, Set.of(new ChangeId("c2")))).isBetween(150, 250);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,0", "1,1"})
+    void flakeHasOnlyWrongHints(double errorRate, int expectedCount) {
+        SimulationSpec head =
+                SimulationSpec.of(100, 1, List.of()).withEnvironment(createHintEnvironment(1, 1, errorRate));
+
+        assertThat(computeBuild(0, Set.of(), PASSING, head).report().hintedChanges())
+                .hasSize(expectedCount);
+    }
+
+    private static SimulationEnvironment createHintEnvironment(long seed, double rate, double errorRate) {
+        return new SimulationEnvironment(
+                seed,
+                null,
+                0,
+                1,
+                List.of(),
+                new SimulatedFarm(1_110, 0, List.of(), new SimulatedHints(rate, errorRate)));
     }
 
     private static void assertDurationRange(SimulationSpec head, long minimumS, long maximumS) {
