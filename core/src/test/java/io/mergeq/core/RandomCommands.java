@@ -38,7 +38,7 @@ final class RandomCommands {
             return generateVersion2Command();
         }
         if (queue.getRulesVersion() >= RulesVersion.V3 && random.nextInt(5) == 0) {
-            return generateAttributionCommand();
+            return generateVersion3Command();
         }
         int draw = random.nextInt(100);
         if (draw < 12) {
@@ -83,7 +83,7 @@ final class RandomCommands {
         };
     }
 
-    private Command generateAttributionCommand() {
+    private Command generateVersion3Command() {
         AttributionView attribution = queue.getAttribution();
         List<WorkerSession> sessions = queue.getLedger().getSessions();
         WorkerSession session = sessions.isEmpty()
@@ -91,7 +91,8 @@ final class RandomCommands {
                 : chooseElement(sessions);
         List<String> targets = List.of(random.nextBoolean() ? ChangeSpec.ALL_TARGETS : chooseElement(TARGETS));
         BuildId build = new BuildId(Math.max(1, queue.getLastBuildId() - random.nextInt(10)));
-        return switch (random.nextInt(20)) {
+        return switch (random.nextInt(24)) {
+            case 20, 21, 22, 23 -> new Command.HoldSuspect(chooseChange());
             case 0, 1, 2, 3, 4 ->
                 new AttributionCommand.FundCheck(
                         chooseElement(List.of(Purpose.values())), targets, chooseChange(), session.id());

@@ -28,6 +28,7 @@ public final class PlannerReplica {
     private final StoreFollower follower;
     private final PlannerMetrics metrics;
     private @Nullable PlanningLoop planning;
+    private int observedRulesVersion;
 
     /** Creates the replica of {@code store}, which must be empty. */
     public PlannerReplica(EventLoop plannerLoop, QueueStore store, Policy policy) {
@@ -67,7 +68,10 @@ public final class PlannerReplica {
 
     private void observeTransition(Transition transition) {
         planner.observeTransition(transition);
-        if (!transition.events().isEmpty()) {
+        // A new rules version has no event, but can make a check or a verdict the planner's task.
+        int rulesVersion = queue.getView().getRulesVersion();
+        if (!transition.events().isEmpty() || rulesVersion != observedRulesVersion) {
+            observedRulesVersion = rulesVersion;
             requestRound();
         }
     }

@@ -6,13 +6,17 @@ import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.storage.StoreFollower;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FinalState;
@@ -94,6 +98,31 @@ class PlannerReplicaTest {
         plannerLoop.advanceTime(1_000);
 
         assertThat(proposed).containsExactly(createFunding("a"));
+    }
+
+    /** The upgrade has no event, and leaves to the planner the check that ends the breakage. */
+    @Test
+    void plansARoundAfterTheRulesVersionRises() {
+        List<Command> proposed = new ArrayList<>();
+        BuildReport failure = BuildReport.of(BuildResult.FAILED);
+        applyCommands(
+                1,
+                new Command.InitializeQueue(1),
+                new Command.OpenSession(SESSION, "worker", 1),
+                new MainlineCommand.UpdateMainline(
+                        new MainlineUpdate(null, "broken", false, List.of("target"), false, List.of(), List.of()), 0),
+                new Command.FinishBuild(new BuildId(1), SESSION, failure),
+                new Command.FinishBuild(new BuildId(2), SESSION, failure));
+        var unused = replica.startPlanning(new QueueClock(plannerLoop, () -> Instant.EPOCH), round -> {
+            proposed.addAll(round);
+            return new CompletableFuture<>();
+        });
+        plannerLoop.advanceTime(1_000);
+
+        applyCommands(1, new Command.RaiseRulesVersion(RulesVersion.V3));
+        plannerLoop.advanceTime(1_000);
+
+        assertThat(proposed).singleElement().isInstanceOf(AttributionCommand.FundCheck.class);
     }
 
     @Test

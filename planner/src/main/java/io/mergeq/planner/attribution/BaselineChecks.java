@@ -95,8 +95,9 @@ final class BaselineChecks implements Monitor {
                         && !queue.getFailureConfirmation(failure.build().getHead())
                                 .isConfirmed())
                 .toList();
-        mayNeedCheck = !unchecked.isEmpty();
-        if (mayNeedCheck) {
+        // An earlier command of this round may end the fault that exempts a failure, and that has no event.
+        mayNeedCheck = !unchecked.isEmpty() || !round.commands.isEmpty();
+        if (!unchecked.isEmpty()) {
             TargetSet targets = new TargetSet();
             unchecked.forEach(failure -> targets.addAll(failure.getTargets()));
             checks.fundCheck(
