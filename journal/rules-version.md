@@ -30,3 +30,18 @@ commit b2cd698, with 24 event types; it takes 680 kB. Added JSON fields are allo
 
 The digest includes the event count and the last build id, so a divergence in a field that it omits shows once it has an effect.
 A restarted replica serves its wrong state until the next comparison: 32 s on a busy queue, and until the next entry on an idle one.
+
+## The one exception under version 2
+In release 0.3, a landing evaluated every head that `OmissionIndex` listed, and a restore changed that list. No deterministic rule
+can equal both replicas, so version 2 now evaluates the heads whose valid builds the landing affects.
+
+A differential replay against fa504c3 applied 491,864 random commands in 600 runs, 150 under version 1 and 450 under version 2.
+The events of 599 runs were identical. In the other, a change with dependencies, eight failures and a deferred failure had an
+invalidated probe. Release 0.3 failed it at a dependency's landing, and release 0.4 does not evaluate it then. Two more runs
+differed only in a final change's id in `unconfirmedChanges`. Moving the heuristics to `core.legacy` changed no event or snapshot.
+
+| Option | Result |
+| --- | --- |
+| Keep the index's answer under version 2 | Not built. It replays a log exactly, but replicas of 0.4 could diverge until the version rises |
+| Count invalidated probes too | Not built. Release 0.3 counts one only until the first landing on its target, which the state does not record |
+| Only valid builds decide | Chosen. In a rolling upgrade, the state above can make a replica differ from the others, which the digest detects |
