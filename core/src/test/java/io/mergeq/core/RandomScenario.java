@@ -61,6 +61,9 @@ final class RandomScenario {
                     .filter(change -> !change.getConclusiveBuilds().isEmpty() && !change.isFailureDeferred())
                     .findFirst()
                     .ifPresent(change -> replicas.applyCommand(new Command.CancelChange(change.getId(), "", true)));
+        } else if (draw == 41) {
+            replicas.applyCommand(new Command.HoldSuspect(
+                    changes.get(random.nextInt(changes.size())).getId()));
         } else if (draw >= 25 && draw <= 40) {
             submitChange("t0", "u" + random.nextInt(50));
         }

@@ -123,7 +123,7 @@ public final class FailureConfirmation {
         BuildFailure first = baseline.failure;
         return wasFarmWorking(first)
                 && !isOutlivedByRetry(first)
-                && listFailuresWithChange().stream()
+                && streamFailuresWithChange()
                         .anyMatch(second -> !second.equals(first)
                                 && (!second.getWorkerName().equals(first.getWorkerName())
                                         || isOnlyWorker(first.getWorkerName()))
@@ -132,6 +132,13 @@ public final class FailureConfirmation {
                                                 || second.namedTargets().isEmpty())
                                         ? wasFarmWorking(second)
                                         : first.hasSameSymptom(second)));
+    }
+
+    /** The change's own failures come first, because one of them usually matches, and its dependents may have thousands. */
+    private Stream<BuildFailure> streamFailuresWithChange() {
+        return Stream.concat(
+                failures.stream().filter(failure -> BuildFailure.hasFailedCommand(failure.build())),
+                Stream.of(this).flatMap(confirmation -> confirmation.listFailuresWithChange().stream()));
     }
 
     private List<BuildFailure> listFailuresWithChange() {

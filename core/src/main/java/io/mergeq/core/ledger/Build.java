@@ -123,7 +123,7 @@ public final class Build {
     }
 
     void recordContradiction(List<String> targets) {
-        if (targets.stream().allMatch(record::isContradictedOn)) {
+        if (targets.equals(record.contradictedTargets()) || targets.stream().allMatch(record::isContradictedOn)) {
             return;
         }
         TreeSet<String> union = new TreeSet<>(record.contradictedTargets());

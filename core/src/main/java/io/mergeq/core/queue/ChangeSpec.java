@@ -47,9 +47,16 @@ public record ChangeSpec(
         if (affectsAllTargets() || other.affectsAllTargets()) {
             return targets;
         }
-        return targets.size() <= other.targets.size()
-                ? targets.stream().filter(other::listsTarget).toList()
-                : other.targets.stream().filter(this::listsTarget).toList();
+        if (targets.size() > other.targets.size()) {
+            return other.getSharedTargets(this);
+        }
+        List<String> sharedTargets = new ArrayList<>();
+        for (String target : targets) {
+            if (other.listsTarget(target)) {
+                sharedTargets.add(target);
+            }
+        }
+        return sharedTargets;
     }
 
     public ChangeSpec withAdditionalTargets(List<String> additionalTargets) {

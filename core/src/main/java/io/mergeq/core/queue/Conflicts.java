@@ -80,8 +80,7 @@ final class Conflicts {
 
     /** Like {@link #listDependents}, without those that have never had a build. */
     List<PendingChange> listBuiltDependents() {
-        List<PendingChange> dependents = collectDistinct(queue -> queue.getChangesBehind(change));
-        dependents.removeIf(dependent -> dependent.fundedBuildCount == 0);
+        List<PendingChange> dependents = collectDistinct(queue -> queue.listBuiltChangesBehind(change));
         dependents.sort(PendingChange.QUEUE_ORDER);
         return dependents;
     }

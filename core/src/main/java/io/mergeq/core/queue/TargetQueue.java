@@ -46,6 +46,16 @@ public final class TargetQueue extends AbstractList<PendingChange> implements Ra
         return changes.subList(countRanksBelow(change.getRank() + 1), changes.size());
     }
 
+    List<PendingChange> listBuiltChangesBehind(PendingChange change) {
+        List<PendingChange> builtChanges = new ArrayList<>();
+        for (int index = countRanksBelow(change.getRank() + 1); index < changes.size(); index++) {
+            if (changes.get(index).fundedBuildCount > 0) {
+                builtChanges.add(changes.get(index));
+            }
+        }
+        return builtChanges;
+    }
+
     void insertChange(PendingChange change) {
         modCount++;
         changes.add(countAhead(change), change);
