@@ -19,7 +19,7 @@ bazel test "$@" --keep_going --test_output=errors --skip_incompatible_explicit_t
     --build_event_json_file="$directory/events" --target_pattern_file="$directory/selected" || status=$?
 case $status in
     # Status 4 means that the targets were built and none of them is a test.
-    0 | 4) exit 0 ;;
+    0 | 4) status=0 ;;
     1 | 3) python3 - "$directory/events" >>"${MERGEQ_FAILED_TARGETS_FILE:-/dev/null}" <<'END' ;;
 import json, sys
 
@@ -37,4 +37,4 @@ for event in map(json.loads, open(sys.argv[1], encoding="utf-8")):
 sys.stdout.buffer.write("".join(label + "\n" for label in sorted(labels)).encode())
 END
 esac
-exit $status
+[ $status = 0 ] || exit $status
