@@ -132,6 +132,10 @@ final class BuildValuation {
                     ? 1
                     : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
+        if (head.initialPassCount > 1 && path.runningCount >= path.missingPassCount + head.initialPassCount - 2 - path.failureCount) {
+            // Further builds would let an intermittent defect collect its passes more easily.
+            return 0;
+        }
         // A hedge is needed if every running build flakes, or to confirm the first failure of an unsound head.
         double flakeNeed = parameters.flakeWeight() * (1 + soundProbability) / 2;
         for (int count = path.runningCount - path.missingPassCount; count >= 0; count--) {

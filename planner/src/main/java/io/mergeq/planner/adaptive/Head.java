@@ -80,6 +80,9 @@ final class Head {
 
     int holdCount;
 
+    /** See {@link PassRequirement#computeInitialPassCount}. */
+    int initialPassCount = 1;
+
     /** Whether the evidence suffices to fail the change, once a failed build's assumptions hold. */
     boolean rejectable;
 

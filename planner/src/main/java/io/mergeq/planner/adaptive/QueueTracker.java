@@ -231,11 +231,14 @@ final class QueueTracker implements QueueObserver {
     private Head addHead(PendingChange change) {
         ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
+        head.initialPassCount = change.getConclusiveBuilds().isEmpty() && change.getRunningBuilds().isEmpty()
+                ? PassRequirement.computeInitialPassCount(queue)
+                : Math.min(change.getRequiredPassCount(), PassRequirement.IDLE_PASS_COUNT);
         HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
         if (hold != null) {
             head.holdCount = hold.holdCount();
             head.queuedAtMs = queue.getTimeMs();
-            if (hold.evidence().isSuspect()) {
+            if (hold.evidence().isSuspect() && queue.getAttribution().getOutage() == null) {
                 model.restoreEvidence(belief, hold.evidence(), queue.getTimeMs());
             }
         }

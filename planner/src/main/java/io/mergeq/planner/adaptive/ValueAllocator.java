@@ -108,7 +108,7 @@ final class ValueAllocator {
         }
     }
 
-    private static int getCapacity(SlotLedger ledger) {
+    static int getCapacity(SlotLedger ledger) {
         return Math.max(1, ledger.getFreeSlotCount() + ledger.getChargedBuilds().size());
     }
 

@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * require further passes of each change that may have an intermittent defect.
  */
 final class VerdictAdvisor {
-    private static final int MAX_CONFIRMING_PASSES = 3;
-
-    /** A change that is less likely to have an intermittent defect needs one pass. */
-    private static final double MIN_INTERMITTENT_PROBABILITY = 0.01;
-
     /** A build of a head with less untested risk reveals too little to wait for. */
     private static final double MIN_INFORMATIVE_RISK = 0.003;
 
@@ -47,7 +42,7 @@ final class VerdictAdvisor {
     }
 
     void scheduleCheck(Head head) {
-        if (head.attributedRisk > MIN_INTERMITTENT_PROBABILITY || head.change.getRequiredPassCount() > 1) {
+        if (head.attributedRisk > PassRequirement.MIN_INTERMITTENT_PROBABILITY || head.initialPassCount > 1 || head.change.getRequiredPassCount() > 1) {
             headsToCheck.add(head);
         }
     }
@@ -87,7 +82,7 @@ final class VerdictAdvisor {
         if (isHoldDue(head, nowMs)) {
             return new Command.HoldSuspect(head.id);
         }
-        int passCount = context.queue().getRulesVersion() < RulesVersion.V2 ? 1 : computeRequiredPassCount(head);
+        int passCount = PassRequirement.computePassCount(head, context);
         return passCount == head.change.getRequiredPassCount() ? null : new Command.RequirePasses(head.id, passCount);
     }
 
@@ -127,35 +122,5 @@ final class VerdictAdvisor {
                         && dependent.estimateExposure(head) < MAX_INFORMATIVE_EXPOSURE)
                 .flatMap(dependent -> dependent.change.getRunningBuilds().stream())
                 .anyMatch(build -> build.includesDependency(head.change));
-    }
-
-    /** Returns the number of passes after which the odds of an intermittent defect would be acceptable. */
-    private int computeRequiredPassCount(Head head) {
-        double probability = head.belief.getIntermittentProbability();
-        if (probability < MIN_INTERMITTENT_PROBABILITY) {
-            return 1;
-        }
-        if (head.rejectable) {
-            // The state machine fails a change only while it lacks a required pass.
-            int passCount = countResults(head, BuildResult.FAILED) > 0
-                    ? VerdictRules.MAX_REQUIRED_PASSES
-                    : MAX_CONFIRMING_PASSES;
-            return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
-        }
-        double odds = probability / (1 - head.attributedRisk);
-        if (odds <= context.parameters().maxIntermittentOdds()) {
-            return 1;
-        }
-        int passCount = countResults(head, BuildResult.PASSED);
-        for (; odds > context.parameters().maxIntermittentOdds() && passCount < MAX_CONFIRMING_PASSES; passCount++) {
-            odds /= 2;
-        }
-        return Math.min(MAX_CONFIRMING_PASSES, passCount);
-    }
-
-    private static int countResults(Head head, BuildResult result) {
-        return (int) head.change.getConclusiveBuilds().stream()
-                .filter(build -> build.getRecord().result() == result && build.isEligibleForLanding())
-                .count();
     }
 }

@@ -1,0 +1,89 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.VerdictRules;
+
+/**
+ * Decides how many matching passes a change needs, against a defect that shows in only some builds.
+ *
+ * <p>On a busy queue, the builds of its dependents test a change many times, and only their failures raise the number. An idle
+ * queue has no such builds, but free slots, so there every change needs several passes, whose builds run concurrently.
+ */
+final class PassRequirement {
+    /** A change that is less likely to have an intermittent defect needs one pass. */
+    static final double MIN_INTERMITTENT_PROBABILITY = 0.01;
+
+    /** With this many passes required, one more build runs beside them, so that a flake costs no time. */
+    static final int IDLE_PASS_COUNT = 3;
+
+    private static final int MAX_CONFIRMING_PASSES = 3;
+
+    /** A queue is idle while it has this many slots for each pending change, or only one change. */
+    private static final int IDLE_SLOTS_PER_CHANGE = 16;
+
+    /** On an idle queue, the passes that outweigh one failure. */
+    private static final int PASSES_PER_FAILURE = 4;
+
+    private PassRequirement() {}
+
+    /** Returns the passes that a change needs if it enters {@code queue} now and none of its builds fails. */
+    static int computeInitialPassCount(QueueView queue) {
+        int capacity = ValueAllocator.getCapacity(queue.getLedger());
+        if (queue.getRulesVersion() < RulesVersion.V2 || computeLoad(queue) > 1) {
+            return 1;
+        }
+        return capacity >= IDLE_SLOTS_PER_CHANGE ? IDLE_PASS_COUNT : Math.min(2, capacity);
+    }
+
+    static int computePassCount(Head head, PlanningContext context) {
+        if (context.queue().getRulesVersion() < RulesVersion.V2) {
+            return 1;
+        }
+        if (head.urgent || computeLoad(context.queue()) > 2) {
+            head.initialPassCount = 1;
+        }
+        int failureCount = countResults(head, BuildResult.FAILED);
+        int idlePassCount = head.initialPassCount == 1 || failureCount <= head.initialPassCount - 2
+                ? head.initialPassCount
+                : Math.min(VerdictRules.MAX_REQUIRED_PASSES, PASSES_PER_FAILURE * failureCount);
+        return Math.max(idlePassCount, computeConfirmingPassCount(head, context.parameters().maxIntermittentOdds()));
+    }
+
+    /** Returns the number of pending changes, relative to the most that an idle queue has. */
+    private static double computeLoad(QueueView queue) {
+        return queue.getPendingChanges().size()
+                / Math.max(1.0, (double) ValueAllocator.getCapacity(queue.getLedger()) / IDLE_SLOTS_PER_CHANGE);
+    }
+
+    /** Returns the number of passes after which the odds of an intermittent defect would be at most {@code maxOdds}. */
+    private static int computeConfirmingPassCount(Head head, double maxOdds) {
+        double probability = head.belief.getIntermittentProbability();
+        if (probability < MIN_INTERMITTENT_PROBABILITY) {
+            return 1;
+        }
+        if (head.rejectable) {
+            // The state machine fails a change only while it lacks a required pass.
+            int passCount = countResults(head, BuildResult.FAILED) > 0
+                    ? VerdictRules.MAX_REQUIRED_PASSES
+                    : MAX_CONFIRMING_PASSES;
+            return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
+        }
+        double odds = probability / (1 - head.attributedRisk);
+        if (odds <= maxOdds) {
+            return 1;
+        }
+        int passCount = countResults(head, BuildResult.PASSED);
+        for (; odds > maxOdds && passCount < MAX_CONFIRMING_PASSES; passCount++) {
+            odds /= 2;
+        }
+        return Math.min(MAX_CONFIRMING_PASSES, passCount);
+    }
+
+    private static int countResults(Head head, BuildResult result) {
+        return (int) head.change.getConclusiveBuilds().stream()
+                .filter(build -> build.getRecord().result() == result && build.isEligibleForLanding())
+                .count();
+    }
+}
