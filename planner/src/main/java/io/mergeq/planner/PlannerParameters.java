@@ -55,12 +55,16 @@ package io.mergeq.planner;
  * @param opaqueSpreadShare the same for failures that name no target
  * @param similarityExponent how much likelier a conflict is between changes with similar numbers of targets
  * @param partnerExponent how fast the probability of a conflict rises with the number of dependencies
- * @param holdProbability a suspect that is this likely to be unsound is held once it is old or keeps a passed change from landing
- * @param holdAge that age
- * @param lateHoldProbability the same probability for a suspect that is late
- * @param lateHoldAge the age from which a suspect is late
- * @param blockingHoldAge the age of a passed dependent from which it may not wait for a suspect
- * @param maxHoldCount the number of times that one change may be held
+ * @param holdProbability a suspect that is this likely to be unsound is held once it keeps a passed change from landing
+ * @param blockingHoldAge the age from which that passed change may not wait
+ * @param holdGracePeriod a suspect is not held if its verdict is expected within this time
+ * @param undecidedHoldProbability an undecided suspect that is this likely to be unsound is held once it is old
+ * @param undecidedHoldAge that age
+ * @param maxSuspectProbeRisk the probability with which the dependencies on its target may fail a suspect's probe
+ * @param intermittentLandShare the share of the suspected intermittent defects that are expected to land
+ * @param path the weights of the correction of the value of a path's first build
+ * @param hedge the same for its further builds
+ * @param probe the same for a probe
  */
 public record PlannerParameters(
         double baseRate,
@@ -115,11 +119,15 @@ public record PlannerParameters(
         double similarityExponent,
         double partnerExponent,
         double holdProbability,
-        double holdAge,
-        double lateHoldProbability,
-        double lateHoldAge,
         double blockingHoldAge,
-        double maxHoldCount) {
+        double holdGracePeriod,
+        double undecidedHoldProbability,
+        double undecidedHoldAge,
+        double maxSuspectProbeRisk,
+        double intermittentLandShare,
+ FeatureWeights path,
+ FeatureWeights hedge,
+ FeatureWeights probe) {
     public static final PlannerParameters DEFAULT = new PlannerParameters(
             /* baseRate= */ 0.25,
             /* tailRate= */ 7.4,
@@ -172,10 +180,14 @@ public record PlannerParameters(
             /* opaqueSpreadShare= */ 0.85,
             /* similarityExponent= */ 0.4,
             /* partnerExponent= */ 0.3,
-            /* holdProbability= */ 0.9,
-            /* holdAge= */ 9,
-            /* lateHoldProbability= */ 0.7,
-            /* lateHoldAge= */ 3,
+            /* holdProbability= */ 0.85,
             /* blockingHoldAge= */ 1.8,
-            /* maxHoldCount= */ 3);
+            /* holdGracePeriod= */ 0.1,
+            /* undecidedHoldProbability= */ 0.6,
+            /* undecidedHoldAge= */ 3,
+            /* maxSuspectProbeRisk= */ 0.6,
+            /* intermittentLandShare= */ 0.3,
+/* path= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0),
+/* hedge= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0),
+/* probe= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0));
 }

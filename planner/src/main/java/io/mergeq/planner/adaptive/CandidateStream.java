@@ -40,6 +40,7 @@ final class CandidateStream {
     private final long nowMs;
     private final PathDistribution distribution;
     private final BuildValuation valuation;
+    private final ValueCorrection correction;
     private final @Nullable FailureScope scope;
     private final List<Head> unlikelyDependencies = new ArrayList<>(0);
     private final List<CandidatePath> paths = new ArrayList<>(4);
@@ -62,6 +63,7 @@ final class CandidateStream {
         this.scope = FailureScope.findScope(head, dependencies);
         this.distribution = new PathDistribution(head, dependencies);
         this.valuation = new BuildValuation(head, dependencies, context.costs(), context.parameters(), nowMs);
+        this.correction = new ValueCorrection(head, dependencies, context, nowMs);
         for (Head dependency : dependencies) {
             if (!dependency.isLikelyToLand()) {
                 unlikelyDependencies.add(dependency);
@@ -129,10 +131,11 @@ final class CandidateStream {
 
     private ProbeDesign designProbe(Head[] dependencies) {
         // A failed probe with many dependencies that names no target has too many explanations to be useful.
-        return context.queue().getRulesVersion() < RulesVersion.V2
-                        || context.priors().areFailuresOpaque()
-                ? ProbeDesign.ALONE
-                : ProbeDesign.of(head, dependencies, context.parameters());
+        if (context.queue().getRulesVersion() < RulesVersion.V2 || context.priors().areFailuresOpaque()) {
+            return ProbeDesign.ALONE;
+        }
+        ProbeDesign design = SuspectProbe.designProbe(head, dependencies, context.parameters());
+        return design != null ? design : ProbeDesign.of(head, dependencies, context.parameters());
     }
 
     private void addResult(TrackedBuild tracked) {
@@ -204,11 +207,11 @@ final class CandidateStream {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }
-        return applyReplacementFloor(valuation.getPathValue(path), path.interrupted && path.runningCount == 0);
+        return applyReplacementFloor(valuation.getPathValue(path) * correction.getPathFactor(path), path.interrupted && path.runningCount == 0);
     }
 
     private double getProbeValue(ProbeDesign design) {
-        return applyReplacementFloor(valuation.getProbeValue(design), probeInterrupted);
+        return applyReplacementFloor(valuation.getProbeValue(design) * correction.getProbeFactor(design), probeInterrupted);
     }
 
     /** A build that replaces one on a silent worker is worth at least an idle slot. */

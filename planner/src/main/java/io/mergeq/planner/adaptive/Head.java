@@ -221,12 +221,13 @@ final class Head {
     }
 
     /** Adopts the belief's probability if that has moved enough to reorder paths, and returns whether it has. */
-    boolean publishProbability() {
+    boolean publishProbability(PlannerParameters parameters) {
         belief.setParentLandProbability(parent == null ? 1 : parent.landProbability);
         attributedRisk = belief.getAttributedRisk();
         defectRisk = belief.getUntestedDefectProbability() * untestedRiskFactor;
         conflictRisk = belief.getUntestedConflictProbability() * conflictRiskFactor;
         double sound = 1 - attributedRisk - defectRisk - conflictRisk;
+        sound += rejectable ? 0 : parameters.intermittentLandShare() * belief.getIntermittentProbability();
         double own = Bounds.clamp(sound * (1 - cancelProbability), MIN_PROBABILITY, 1 - MIN_PROBABILITY);
         double joint = Bounds.max(MIN_PROBABILITY, parent == null ? own : own * parent.landProbability);
         if (landProbability < 1

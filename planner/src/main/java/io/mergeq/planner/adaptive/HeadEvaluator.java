@@ -5,6 +5,7 @@ import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class HeadEvaluator {
 
     /** The work of evaluating a head that has no dependencies, in the unit of reading one dependency. */
     private static final int WORK_PER_EVALUATION = 100;
+
+    /** A head with at most this many dependencies may wait only for suspects, so their holds are considered at once. */
+    private static final int MAX_BLOCKING_SUSPECT_COUNT = 3;
 
     private final PlanningContext context;
     private final HeadGraph graph;
@@ -100,6 +104,9 @@ final class HeadEvaluator {
             dependent.landedDependencyCount += landed ? 1 : 0;
             schedule.addDrift(dependent, predictionError);
             verdicts.scheduleCheck(dependent);
+            if (dependent.dependencyCount <= MAX_BLOCKING_SUSPECT_COUNT + 1) {
+                Arrays.stream(graph.listDependencies(dependent)).forEach(verdicts::scheduleCheck);
+            }
         }
         workCount += head.dependencyCount + head.dependentCount;
         allocator.removeHead(head);
@@ -230,7 +237,7 @@ final class HeadEvaluator {
         double previous = head.getLandProbability();
         head.rejectable = verdicts.isRejectable(head, nowMs);
         workCount++;
-        boolean hasMoved = head.publishProbability();
+        boolean hasMoved = head.publishProbability(context.parameters());
         head.updateUncoveredRisk(context.parameters());
         if (!hasMoved) {
             return 0;

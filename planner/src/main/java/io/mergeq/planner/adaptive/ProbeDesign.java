@@ -17,10 +17,11 @@ import java.util.SplittableRandom;
  * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
  * @param pooledValue the expected information rate of the conflicts among the included dependencies that no running
  *     build will locate
+ * @param chosenDependencies the dependencies that the probe includes in any case
  */
 record ProbeDesign(
-        double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
-    static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
+        double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue, List<Head> chosenDependencies) {
+    static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0, List.of());
 
     /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
     private static final double MAX_UNSUSPECTED_RISK = 0.1;
@@ -62,13 +63,15 @@ record ProbeDesign(
                 share,
                 Math.exp(-share * (singleRisk + share * pairRisk)),
                 untestedCount > ineligibleCount ? share * (1 - ineligibleCount / untestedCount) : 0,
-                share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount));
+                share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount),
+ List.of());
     }
 
     /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */
     List<Head> drawDependencies(Head head, Head[] dependencies, PlannerParameters parameters) {
         SplittableRandom random = new SplittableRandom(head.pathKey + head.finishedProbeCount);
-        List<Head> included = new ArrayList<>();
+        List<Head> included = new ArrayList<>(chosenDependencies);
+        included.removeIf(dependency -> dependency.resolved);
         for (Head dependency : dependencies) {
             if (isEligible(dependency, getSingleRisk(head, dependency), parameters)
                     && random.nextDouble() < inclusionProbability) {
@@ -84,7 +87,7 @@ record ProbeDesign(
 
     /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */
     private static double getSingleRisk(Head head, Head dependency) {
-        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency) + dependency.cancelProbability;
+        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency) + dependency.cancelProbability + dependency.belief.getPrerequisiteProbability();
         if (dependency.attributedRisk > 0) {
             risk += dependency.attributedRisk * (1 - dependency.belief.getConflictShare());
         }

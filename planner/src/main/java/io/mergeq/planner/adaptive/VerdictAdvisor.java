@@ -70,7 +70,7 @@ final class VerdictAdvisor {
             return null;
         }
         if (head.change.isFailureDeferred()) {
-            return isHoldDue(head, nowMs) ? new Command.HoldSuspect(head.id) : null;
+            return HoldRule.isHoldDue(head, context, nowMs) ? new Command.HoldSuspect(head.id) : null;
         }
         if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
             if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
@@ -79,40 +79,11 @@ final class VerdictAdvisor {
             ConflictEstimate conflict = head.belief.estimateConflict();
             return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
         }
-        if (isHoldDue(head, nowMs)) {
+        if (HoldRule.isHoldDue(head, context, nowMs)) {
             return new Command.HoldSuspect(head.id);
         }
         int passCount = PassRequirement.computePassCount(head, context);
         return passCount == head.change.getRequiredPassCount() ? null : new Command.RequirePasses(head.id, passCount);
-    }
-
-    private boolean isHoldDue(Head head, long nowMs) {
-        PlannerParameters parameters = context.parameters();
-        double scaleMs = context.costs().getTimeScaleMs();
-        double age = (nowMs - head.queuedAtMs) / scaleMs;
-        double risk = head.belief.getAttributedRisk();
-        if (head.urgent
-                || head.holdCount >= parameters.maxHoldCount()
-                || head.dependentCount == 0
-                || context.queue().getRulesVersion() < RulesVersion.V3
-                || risk
-                        < (age > parameters.lateHoldAge()
-                                ? parameters.lateHoldProbability()
-                                : parameters.holdProbability())) {
-            return false;
-        }
-        if (age > parameters.holdAge()) {
-            return true;
-        }
-        return age > parameters.blockingHoldAge()
-                && Arrays.stream(context.graph().listDependents(head))
-                        .anyMatch(dependent -> dependent.dependencyCount == 1
-                                && nowMs - dependent.queuedAtMs > parameters.blockingHoldAge() * scaleMs
-                                && dependent.parent != head
-                                && dependent.change.getConclusiveBuilds().stream()
-                                        .anyMatch(b -> b.isEligibleForLanding()
-                                                && b.getRecord().result() == BuildResult.PASSED
-                                                && !b.includesDependency(head.change)));
     }
 
     /** Returns whether the failure of {@code head} would refute a running build that still tests a dependent. */

@@ -67,6 +67,7 @@ public final class ChangeBelief {
     private double initialPairWeight = 1;
     private double conflictOddsPerWeight;
     private @Nullable Suspicion mainSuspicion;
+    private @Nullable Suspicion prerequisiteSuspicion;
     private double attributedRisk;
     private double propagatedRisk;
     private double parentLandProbability = 1;
@@ -165,6 +166,17 @@ public final class ChangeBelief {
         return target == null ? null : target.name;
     }
 
+    /** Returns the probability that this change has failed a build only because that omitted one of its dependencies. */
+    public double getPrerequisiteProbability() {
+        return prerequisiteSuspicion == null ? 0 : prerequisiteSuspicion.prerequisiteProbability;
+    }
+
+    /** Like {@link #findFailingTarget}, but also where the change is sound and fails only without a prerequisite. */
+    public @Nullable String findSuspectedTarget() {
+        Suspicion suspicion = getPrerequisiteProbability() > attributedRisk ? prerequisiteSuspicion : mainSuspicion;
+        return suspicion == null || suspicion.group.target == null ? null : suspicion.group.target.name;
+    }
+
     public ConflictEstimate estimateConflict() {
         return retainEvidence().estimateConflict();
     }
@@ -242,11 +254,15 @@ public final class ChangeBelief {
             return false;
         }
         mainSuspicion = null;
+        prerequisiteSuspicion = null;
         double odds = 0;
         for (Suspicion suspicion : suspicions) {
             odds += suspicion.getOwnOdds();
             if (mainSuspicion == null || suspicion.attributedRisk > mainSuspicion.attributedRisk) {
                 mainSuspicion = suspicion;
+            }
+            if (suspicion.prerequisiteProbability > getPrerequisiteProbability()) {
+                prerequisiteSuspicion = suspicion;
             }
         }
         attributedRisk = mainSuspicion == null ? 0 : Math.max(mainSuspicion.attributedRisk, odds / (1 + odds));
@@ -281,6 +297,7 @@ public final class ChangeBelief {
         attributedRisk = 0;
         untestedTargetCount = 0;
         mainSuspicion = null;
+        prerequisiteSuspicion = null;
         entries.clear();
         suspicions.clear();
     }

@@ -28,6 +28,9 @@ final class Suspicion {
     double conflictRisk;
     double intermittentRisk;
 
+    /** The probability that the change fails only without one of its dependencies. */
+    double prerequisiteProbability;
+
     /** Bit i is set if the change is unsound in sample i of the group's joint posterior. */
     long samples;
 
@@ -66,6 +69,7 @@ final class Suspicion {
             involvement += excess;
             conflictRisk += cause.kind == Cause.Kind.CONFLICT ? risk : 0;
             intermittentRisk += cause.kind == Cause.Kind.INTERMITTENT ? risk : 0;
+            prerequisiteProbability += cause.kind == Cause.Kind.PREREQUISITE ? excess : 0;
             samples |= cause.samples == 0 ? 0 : Samples.drawShare(cause.samples, cause.getHarmProbability(), random);
             if (excess > likeliestCauseProbability) {
                 likeliestCauseProbability = excess;

@@ -1,0 +1,48 @@
+package io.mergeq.planner.adaptive;
+
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.planner.PlannerParameters;
+import java.util.Arrays;
+
+/**
+ * Decides when a suspect is held. A hold discards the suspect's builds and its index in the queue, so it waits until the suspect
+ * delays others: by keeping a passed change from landing, or by leaving its dependents' paths uncertain for long.
+ */
+final class HoldRule {
+    /** After this many holds a change keeps its index, so that it reaches a verdict. */
+    private static final int MAX_HOLD_COUNT = 3;
+
+    private HoldRule() {}
+
+    static boolean isHoldDue(Head head, PlanningContext context, long nowMs) {
+        if (head.urgent
+                || head.holdCount >= MAX_HOLD_COUNT
+                || head.dependentCount == 0
+                || context.queue().getRulesVersion() < RulesVersion.V3) {
+            return false;
+        }
+        PlannerParameters parameters = context.parameters();
+        double scaleMs = context.costs().getTimeScaleMs();
+        double risk = head.belief.getAttributedRisk();
+        if (!head.rejectable
+                && risk > parameters.undecidedHoldProbability()
+                && nowMs - head.queuedAtMs > parameters.undecidedHoldAge() * scaleMs) {
+            return true;
+        }
+        double maxQueuedAtMs = nowMs - parameters.blockingHoldAge() * scaleMs;
+        return risk > parameters.holdProbability()
+                && head.queuedAtMs < maxQueuedAtMs
+                && head.nextResultAtMs > nowMs + parameters.holdGracePeriod() * scaleMs
+                && Arrays.stream(context.graph().listDependents(head))
+                        .anyMatch(dependent -> dependent.queuedAtMs < maxQueuedAtMs && waitsOnlyForSuspects(dependent));
+    }
+
+    /** Returns whether a build of {@code head} has passed that omits all of its unresolved dependencies. */
+    private static boolean waitsOnlyForSuspects(Head head) {
+        return head.builds.stream()
+                .anyMatch(tracked -> tracked.build.getRecord().result() == BuildResult.PASSED
+                        && tracked.build.isEligibleForLanding()
+                        && tracked.getExcluded().size() == head.dependencyCount);
+    }
+}
