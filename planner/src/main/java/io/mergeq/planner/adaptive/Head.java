@@ -80,6 +80,9 @@ final class Head {
 
     int holdCount;
 
+    /** Whether the errors of a failed build have pointed to this change. */
+    boolean hinted;
+
     /** See {@link PassRequirement#computeInitialPassCount}. */
     int initialPassCount = 1;
 

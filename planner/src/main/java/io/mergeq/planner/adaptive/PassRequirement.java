@@ -70,7 +70,7 @@ final class PassRequirement {
                     : MAX_CONFIRMING_PASSES;
             return probability > 0.5 ? passCount : head.change.getRequiredPassCount();
         }
-        double odds = probability / (1 - head.attributedRisk);
+        double odds = probability / (1 - head.belief.getVerdictRisk());
         if (odds <= maxOdds) {
             return 1;
         }

@@ -1,4 +1,5 @@
 package io.mergeq.planner.adaptive;
+import java.util.Objects;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
@@ -148,6 +149,9 @@ final class QueueTracker implements QueueObserver {
         if (outcome == null) {
             model.discardFailures(head.belief, build -> true);
         } else if (outcome.isLanded() || head.rejectable) {
+            if (head.hinted) {
+                priors.learnHint(!outcome.isLanded());
+            }
             priors.learnIntermittence(head.belief.getIntermittentProbability());
             if (head.dependencyCount + head.landedDependencyCount > 0) {
                 priors.learnConflict(outcome.isLanded() ? 0 : head.belief.getConflictShare());
@@ -294,9 +298,11 @@ final class QueueTracker implements QueueObserver {
             model.observePass(tracked.tree);
         } else if (record.result() == BuildResult.FAILED
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
+            BuildReport report = Objects.requireNonNull(record.completion()).report();
+            report.hintedChanges().stream().map(graph::findHead).filter(Objects::nonNull).forEach(hinted -> hinted.hinted = true);
             model.observeFailure(
                     tracked.tree,
-                    record.failedTargets(),
+                    report,
                     Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
         } else {
             return;

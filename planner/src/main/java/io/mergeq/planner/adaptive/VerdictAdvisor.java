@@ -35,14 +35,14 @@ final class VerdictAdvisor {
     /** Returns whether the evidence suffices to fail {@code head}, once a failed build's assumptions hold. */
     boolean isRejectable(Head head, long nowMs) {
         PlannerParameters parameters = context.parameters();
-        return 1 - head.belief.getAttributedRisk()
+        return 1 - head.belief.getVerdictRisk()
                 <= (context.costs().isLate(head, nowMs)
                         ? parameters.maxLateFalseRejectionProbability()
                         : parameters.maxFalseRejectionProbability());
     }
 
     void scheduleCheck(Head head) {
-        if (head.attributedRisk > PassRequirement.MIN_INTERMITTENT_PROBABILITY || head.initialPassCount > 1 || head.change.getRequiredPassCount() > 1) {
+        if (Math.max(head.attributedRisk, head.belief.getVerdictRisk()) > PassRequirement.MIN_INTERMITTENT_PROBABILITY || head.initialPassCount > 1 || head.change.getRequiredPassCount() > 1) {
             headsToCheck.add(head);
         }
     }

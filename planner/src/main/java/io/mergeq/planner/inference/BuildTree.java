@@ -1,4 +1,5 @@
 package io.mergeq.planner.inference;
+import io.mergeq.core.queue.ChangeId;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -20,6 +21,9 @@ public final class BuildTree {
     /** The change that most probably failed the build, if one stands out. */
     @Nullable
     ChangeBelief likelyCause;
+
+    /** The changes that the errors of the failed build point to. */
+    List<ChangeId> hintedChanges = List.of();
 
     private final long mainlineLength;
     private final LongArrayList listedRanks = new LongArrayList(0);

@@ -19,8 +19,11 @@ final class Cause {
     /** The failures of the group that the cause would explain. */
     final long failureMask;
 
-    /** The odds of the cause, given the passed builds and the other groups. */
+    /** The odds of the cause, given the passed builds, the other groups and the hints. */
     double odds;
+
+    /** The same before the other groups, and before the hints to its own change. */
+    double priorOdds;
 
     /** The part of {@link #odds} in which the cause is active on the tree that its change would land on. */
     double harmfulOdds;

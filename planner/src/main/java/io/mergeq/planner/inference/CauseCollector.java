@@ -21,6 +21,7 @@ final class CauseCollector {
     private final FailureGroup group;
     private final FailurePriors priors;
     private final double spreadShare;
+    private final double hintFactor;
     private final List<Suspicion> suspicions = new ArrayList<>();
     private final List<ChangeBelief> visitedChanges = new ArrayList<>();
 
@@ -32,10 +33,15 @@ final class CauseCollector {
     /** What is known about one change while causes are collected. */
     static final class Visit {
         private long failureMask;
+
+        /** The failures whose errors point to the change. */
+        private long hintMask;
+
         private @Nullable Suspicion suspicion;
     }
 
-    CauseCollector(FailureGroup group, FailurePriors priors, PlannerParameters parameters) {
+    CauseCollector(FailureGroup group, FailurePriors priors, PlannerParameters parameters, double hintFactor) {
+        this.hintFactor = hintFactor;
         this.group = group;
         this.priors = priors;
         this.spreadShare = group.target == null ? parameters.opaqueSpreadShare() : parameters.defectSpreadShare();
@@ -98,14 +104,15 @@ final class CauseCollector {
         double odds = 0;
         double harmfulOdds = 0;
         for (ChangeBelief partner : entry.untestedPartners) {
-            long mask = ownMask & getVisit(partner).failureMask;
+            Visit visit = getVisit(partner);
+            long mask = ownMask & visit.failureMask;
             if (mask != runMask) {
                 addCause(entry.change, Cause.Kind.CONFLICT, runMask, odds, harmfulOdds / odds);
                 runMask = mask;
                 odds = 0;
                 harmfulOdds = 0;
             }
-            double pairOdds = entry.change.getConflictOdds(partner);
+            double pairOdds = entry.change.getConflictOdds(partner) * getHintFactor(visit, mask);
             odds += pairOdds;
             harmfulOdds += pairOdds * partner.getPresenceProbability();
         }
@@ -132,12 +139,18 @@ final class CauseCollector {
             visit.suspicion = new Suspicion(change, group, change.computePriorFactor(group, spreadShare));
             suspicions.add(visit.suspicion);
         }
-        double raisedOdds = odds * visit.suspicion.priorFactor;
+        double raisedOdds = odds * visit.suspicion.priorFactor * getHintFactor(visit, mask);
         Cause cause = findOrCreateCause(visit.suspicion, kind, mask, raisedOdds);
         if (cause != null) {
             cause.odds += raisedOdds;
+            cause.priorOdds += odds;
             cause.harmfulOdds += raisedOdds * harmProbability;
         }
+    }
+
+    /** The hints of several failures count once, because one error usually repeats. */
+    private double getHintFactor(Visit visit, long failureMask) {
+        return (visit.hintMask & failureMask) == 0 ? 1 : hintFactor;
     }
 
     /** Returns null for a cause that is weaker than all of its kind that are kept. */
@@ -188,7 +201,9 @@ final class CauseCollector {
     private Visit createVisit(ChangeBelief change) {
         Visit visit = new Visit();
         for (int index = 0; index < group.failures.size(); index++) {
-            visit.failureMask |= group.failures.get(index).tree().containsChange(change) ? 1L << index : 0;
+            BuildTree tree = group.failures.get(index).tree();
+            visit.failureMask |= tree.containsChange(change) ? 1L << index : 0;
+            visit.hintMask |= hintFactor > 1 && tree.hintedChanges.contains(change.getId()) ? 1L << index : 0;
         }
         workCount += group.failures.size();
         change.visit = visit;

@@ -69,6 +69,8 @@ public final class ChangeBelief {
     private @Nullable Suspicion mainSuspicion;
     private @Nullable Suspicion prerequisiteSuspicion;
     private double attributedRisk;
+    private double verdictRisk;
+    private double intermittentRisk;
     private double propagatedRisk;
     private double parentLandProbability = 1;
     private long cachedBuildId = -1;
@@ -121,14 +123,19 @@ public final class ChangeBelief {
         return attributedRisk;
     }
 
+    /** Like {@link #getAttributedRisk}, from the results of builds alone, without their hints. */
+    public double getVerdictRisk() {
+        return verdictRisk;
+    }
+
     /** Returns the share of {@link #getAttributedRisk} that is due to conflicts with dependencies. */
     public double getConflictShare() {
         return mainSuspicion == null ? 0 : mainSuspicion.getConflictShare();
     }
 
-    /** Returns the part of {@link #getAttributedRisk} that a passed build would not rule out. */
+    /** Returns the part of {@link #getVerdictRisk} that a passed build would not rule out. */
     public double getIntermittentProbability() {
-        return mainSuspicion == null ? 0 : mainSuspicion.intermittentRisk;
+        return intermittentRisk;
     }
 
     /** Returns the probability of an undiscovered defect, which a build without any dependency would find. */
@@ -256,8 +263,14 @@ public final class ChangeBelief {
         mainSuspicion = null;
         prerequisiteSuspicion = null;
         double odds = 0;
+        verdictRisk = 0;
+        intermittentRisk = 0;
         for (Suspicion suspicion : suspicions) {
             odds += suspicion.getOwnOdds();
+            if (suspicion.verdictRisk > verdictRisk) {
+                verdictRisk = suspicion.verdictRisk;
+                intermittentRisk = suspicion.intermittentRisk;
+            }
             if (mainSuspicion == null || suspicion.attributedRisk > mainSuspicion.attributedRisk) {
                 mainSuspicion = suspicion;
             }
@@ -265,7 +278,12 @@ public final class ChangeBelief {
                 prerequisiteSuspicion = suspicion;
             }
         }
-        attributedRisk = mainSuspicion == null ? 0 : Math.max(mainSuspicion.attributedRisk, odds / (1 + odds));
+        double maxVerdictRisk = verdictRisk;
+        verdictRisk = Math.max(verdictRisk, odds / (1 + odds));
+        // The further groups add as much to the risk with hints as to the risk without.
+        attributedRisk = mainSuspicion == null
+                ? 0
+                : Math.min(1, mainSuspicion.attributedRisk + verdictRisk - maxVerdictRisk);
         markStale();
         boolean hasMoved = Math.abs(attributedRisk - propagatedRisk) > PROPAGATION_THRESHOLD;
         propagatedRisk = hasMoved ? attributedRisk : propagatedRisk;

@@ -23,7 +23,7 @@ final class ExplanationLattice {
     /** The costs are updated once the steps have done this much work for each cause that the last update read. */
     private static final long WORK_PER_COSTED_CAUSE = 2;
 
-    /** {@link #minWeightShare} without failures. Each failure lowers it, because the costs get less tight. */
+    /** {@link #minWeightShare} without failures. Each failure halves it, as far as the group can afford, because the costs get less tight. */
     private static final double BASE_WEIGHT_SHARE = 1e-6;
 
     /** A transition between states of consecutive steps, with the suspect's cause, or null if it has none. */
@@ -62,7 +62,7 @@ final class ExplanationLattice {
 
     ExplanationLattice(double[] flakeProbabilities, double[] costs, int causeCount) {
         this.maxStateCount = Math.max(MIN_STATE_LIMIT, STATE_BUDGET / Math.max(1, causeCount));
-        this.minWeightShare = Math.scalb(BASE_WEIGHT_SHARE, -costs.length);
+        this.minWeightShare = Math.scalb(BASE_WEIGHT_SHARE, -Math.min(costs.length, maxStateCount / Byte.SIZE));
         double[] gains = new double[costs.length];
         double[] factors = new double[costs.length];
         Arrays.setAll(gains, index -> Math.exp(costs[index]));

@@ -170,15 +170,18 @@ public final class FailureGroup {
         workCount = 1;
         double excessFlakeRate = 0;
         if (!failures.isEmpty()) {
-            CauseCollector collector = new CauseCollector(this, priors, parameters);
-            suspicions = collector.collectSuspicions();
-            GroupSolver solver = new GroupSolver(
-                    suspicions,
-                    failures.stream().mapToDouble(Failure::flakeProbability).toArray());
-            excessFlakeRate = solver.solveGroup(listFlakeRates(parameters.flakyTargetShare()));
-            suspicions.removeIf(suspicion -> suspicion.involvement < MIN_INVOLVEMENT);
+            suspicions = new ArrayList<>();
+            excessFlakeRate = computeSuspicions(priors, parameters, 1, suspicions);
+            if (priors.getHintFactor() > 1
+                    && failures.stream().anyMatch(failure -> !failure.tree().hintedChanges.isEmpty())) {
+                List<Suspicion> hinted = new ArrayList<>();
+                computeSuspicions(priors, parameters, priors.getHintFactor(), hinted);
+                for (int index = 0; index < hinted.size(); index++) {
+                    suspicions.get(index).applyHints(hinted.get(index));
+                }
+            }
+            suspicions.removeIf(suspicion -> Math.max(suspicion.involvement, suspicion.attributedRisk) < MIN_INVOLVEMENT);
             recordLikelyCauses();
-            workCount += collector.getWorkCount() + solver.getWorkCount();
         }
         if (target != null && target.group == this) {
             target.setExcessFlakeRate(excessFlakeRate);
@@ -192,6 +195,18 @@ public final class FailureGroup {
                 }
             }
         }
+    }
+
+    /** Adds a suspicion of each change that has a cause to {@code result}, and returns the expected excess flake rate. */
+    private double computeSuspicions(
+            FailurePriors priors, PlannerParameters parameters, double hintFactor, List<Suspicion> result) {
+        CauseCollector collector = new CauseCollector(this, priors, parameters, hintFactor);
+        result.addAll(collector.collectSuspicions());
+        GroupSolver solver = new GroupSolver(
+                result, failures.stream().mapToDouble(Failure::flakeProbability).toArray());
+        double excessFlakeRate = solver.solveGroup(listFlakeRates(parameters.flakyTargetShare()));
+        workCount += collector.getWorkCount() + solver.getWorkCount();
+        return excessFlakeRate;
     }
 
     private void updateFailures() {

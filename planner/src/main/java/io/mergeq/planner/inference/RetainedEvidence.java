@@ -26,7 +26,7 @@ public final class RetainedEvidence {
 
     private RetainedEvidence(ChangeBelief change) {
         this.target = change.findFailingTarget();
-        this.risk = change.getAttributedRisk();
+        this.risk = change.getVerdictRisk();
         this.intermittentRisk = change.getIntermittentProbability();
         this.conflictShare = change.getConflictShare();
     }

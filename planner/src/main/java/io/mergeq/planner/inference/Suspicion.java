@@ -21,6 +21,9 @@ final class Suspicion {
     /** The probability that the change is unsound, and that this explains a failure of the group. */
     double attributedRisk;
 
+    /** The same without any hint, because a hint must not decide a verdict. */
+    double verdictRisk;
+
     /** The probability that a cause of the change explains a failure, also one that is harmless. */
     double involvement;
 
@@ -60,7 +63,7 @@ final class Suspicion {
             noCauseProbability -= cause.probability;
         }
         for (Cause cause : causes) {
-            double excess = cause.probability - Math.max(0, noCauseProbability) * cause.odds / priorFactor;
+            double excess = cause.probability - Math.max(0, noCauseProbability) * cause.priorOdds;
             if (excess <= 0) {
                 continue;
             }
@@ -76,15 +79,23 @@ final class Suspicion {
                 explainedFailures = cause.failureMask;
             }
         }
+        verdictRisk = attributedRisk;
         causes = List.of();
+    }
+
+    /** Takes what guides speculation from {@code hinted}, the same suspicion with hints, and keeps what decides verdicts. */
+    void applyHints(Suspicion hinted) {
+        attributedRisk = hinted.attributedRisk;
+        conflictRisk = hinted.conflictRisk;
+        samples = hinted.samples;
     }
 
     double getConflictShare() {
         return conflictRisk == 0 ? 0 : Math.min(1, conflictRisk / attributedRisk);
     }
 
-    /** Returns the odds of {@link #attributedRisk} without the influence of other groups, which must not get it back. */
+    /** Returns the odds of {@link #verdictRisk} without the influence of other groups, which must not get it back. */
     double getOwnOdds() {
-        return attributedRisk / (1.0001 - attributedRisk) / priorFactor;
+        return verdictRisk / (1.0001 - verdictRisk) / priorFactor;
     }
 }

@@ -14,12 +14,15 @@ public final class FailurePriors {
     /** About this share of changes seem to have an intermittent defect even where none has one. */
     private static final double MISATTRIBUTED_RATE = 2e-4;
 
+    private static final double MAX_HINT_PRECISION = 0.95;
+
     private final RateModel defects = new RateModel(0.07);
     private final RateModel flakes = new RateModel(0.03);
     private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
     private final MovingAverage conflictRate = new MovingAverage(0.015, 1000, 5000);
     private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
     private final MovingAverage intermittentRate = new MovingAverage(0.002, 200, 2000);
+    private final MovingAverage hintPrecision = new MovingAverage(0.3, 5, 200);
     private final MovingAverage opaqueShare = new MovingAverage(0, 2, 100);
     private final MovingAverage cancelRate = new MovingAverage(0.01, 100, 3000);
     private final MovingAverage cancelAgeMs = new MovingAverage(0, 0, 100);
@@ -68,6 +71,18 @@ public final class FailurePriors {
     /** Records the probability, given the builds, that a final change had an intermittent defect which failed one. */
     public void learnIntermittence(double probability) {
         intermittentRate.addSample(probability);
+    }
+
+    /** Records whether a change that a failed build pointed to has turned out to be unsound. */
+    public void learnHint(boolean isUnsound) {
+        hintPrecision.addSample(isUnsound ? 1 : 0);
+    }
+
+    /** Returns the factor by which a hint raises the odds of a change's causes. It is 1 where hints are no better than chance. */
+    public double getHintFactor() {
+        double precision = Math.min(MAX_HINT_PRECISION, hintPrecision.getMean());
+        double baseRate = getMeanDefectProbability();
+        return Math.max(1, precision / (1 - precision) * (1 - baseRate) / baseRate);
     }
 
     /** Returns whether failed builds often do not say which of several targets failed. */

@@ -84,6 +84,7 @@ class GroupSolverTest {
     private static Cause createCause(Cause.Kind kind, long failureMask, double odds) {
         Cause cause = new Cause(kind, failureMask);
         cause.odds = odds;
+        cause.priorOdds = odds;
         cause.harmfulOdds = odds;
         return cause;
     }
