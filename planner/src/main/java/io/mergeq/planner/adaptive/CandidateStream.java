@@ -131,11 +131,19 @@ final class CandidateStream {
 
     private ProbeDesign designProbe(Head[] dependencies) {
         // A failed probe with many dependencies that names no target has too many explanations to be useful.
-        if (context.queue().getRulesVersion() < RulesVersion.V2 || context.priors().areFailuresOpaque()) {
+        if (needsConfirmingFailure() || context.queue().getRulesVersion() < RulesVersion.V2 || context.priors().areFailuresOpaque()) {
             return ProbeDesign.ALONE;
         }
         ProbeDesign design = SuspectProbe.designProbe(head, dependencies, context.parameters());
         return design != null ? design : ProbeDesign.of(head, dependencies, context.parameters());
+    }
+
+    /**
+     * A hold discards a suspect's failures, and its dependents' builds omit it. A probe of it alone, which nothing refutes, then
+     * gives the second failure that a verdict needs.
+     */
+    private boolean needsConfirmingFailure() {
+        return head.holdCount > 0 && !head.isLikelyToLand() && head.change.getConclusiveBuilds().isEmpty();
     }
 
     private void addResult(TrackedBuild tracked) {
@@ -211,6 +219,9 @@ final class CandidateStream {
     }
 
     private double getProbeValue(ProbeDesign design) {
+        if (needsConfirmingFailure()) {
+            return context.parameters().maxSlotPrice();
+        }
         return applyReplacementFloor(valuation.getProbeValue(design) * correction.getProbeFactor(design), probeInterrupted);
     }
 
