@@ -62,6 +62,7 @@ package io.mergeq.planner;
  * @param undecidedHoldAge that age
  * @param maxSuspectProbeRisk the probability with which the dependencies on its target may fail a suspect's probe
  * @param intermittentLandShare the share of the suspected intermittent defects that are expected to land
+ * @param learnGaps x
  * @param path the weights of the correction of the value of a path's first build
  * @param hedge the same for its further builds
  * @param probe the same for a probe
@@ -125,6 +126,7 @@ public record PlannerParameters(
         double undecidedHoldAge,
         double maxSuspectProbeRisk,
         double intermittentLandShare,
+        double learnGaps,
  FeatureWeights path,
  FeatureWeights hedge,
  FeatureWeights probe) {
@@ -187,6 +189,7 @@ public record PlannerParameters(
             /* undecidedHoldAge= */ 3,
             /* maxSuspectProbeRisk= */ 0.6,
             /* intermittentLandShare= */ 0.3,
+            /* learnGaps= */ 1,
 /* path= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0),
 /* hedge= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0),
 /* probe= */ new FeatureWeights(/* bias= */ 0, /* age= */ 0, /* duration= */ 0, /* dependencies= */ 0, /* dependents= */ 0, /* targets= */ 0, /* uncertainty= */ 0, /* evidenceWait= */ 0, /* suspicion= */ 0, /* rejectable= */ 0, /* hasResult= */ 0, /* load= */ 0, /* opaque= */ 0, /* stacked= */ 0, /* doubt= */ 0, /* doubtLoad= */ 0, /* doubtAge= */ 0));

@@ -1,4 +1,6 @@
 package io.mergeq.planner;
+import java.util.stream.IntStream;
+import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +98,11 @@ public final class PlannedQueue {
                 new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "submitter", id)));
     }
 
+    /** Adds unrelated changes. On an idle queue, a change needs several passes, and an intermittent defect has a higher prior. */
+    public void makeBusy() {
+        IntStream.range(0, 15).forEach(index -> submitChange("other" + index, "other" + index));
+    }
+
     /** Plans one round, applies it, and returns its transitions. */
     public List<Transition> runRound() {
         return planner.planRound(nowMs).stream().map(this::applyCommand).toList();
@@ -108,8 +115,29 @@ public final class PlannedQueue {
     }
 
     public Build fundBuild(String head, BuildKind kind, String... excluded) {
-        Transition transition = applyCommand(new Command.FundBuild(
+        return fundBuild(new Command.FundBuild(
                 new ChangeId(head), kind, Stream.of(excluded).map(ChangeId::new).toList()));
+    }
+
+    public Build fundProbe(String head, String included) {
+        return fundBuild(Command.FundBuild.createProbe(new ChangeId(head), List.of(new ChangeId(included))));
+    }
+
+    public Optional<Build> findRunningBuild(String head) {
+        return Stream.ofNullable(getChange(head))
+                .flatMap(change -> change.getRunningBuilds().stream())
+                .findFirst();
+    }
+
+    public void failBuildWithHint(Build build, String failedTarget, String hintedChange) {
+        applyCommand(new Command.FinishBuild(
+                build.getId(),
+                SESSION,
+                new BuildReport(BuildResult.FAILED, List.of(failedTarget), "", null, List.of(new ChangeId(hintedChange)))));
+    }
+
+    private Build fundBuild(Command.FundBuild command) {
+        Transition transition = applyCommand(command);
         BuildId id =
                 ((QueueEvent.BuildFunded) transition.events().get(0)).build().id();
         return getView().getLedger().findChargedBuild(id);
@@ -118,6 +146,14 @@ public final class PlannedQueue {
     public void finishBuild(Build build, BuildResult result, String... failedTargets) {
         applyCommand(
                 new Command.FinishBuild(build.getId(), SESSION, new BuildReport(result, List.of(failedTargets), "")));
+    }
+
+    /** Passes the builds that the planner funds for {@code id}, which has no dependency, until it is final. */
+    public void passPlannedBuilds(String id) {
+        while (getChange(id) != null) {
+            runRoundsUntilIdle();
+            finishBuild(getChange(id).getRunningBuilds().get(0), BuildResult.PASSED);
+        }
     }
 
     public List<Build> getChargedBuilds(BuildState state) {

@@ -14,13 +14,14 @@ import picocli.CommandLine;
 /**
  * Tunes the parameters by stochastic gradient descent with simultaneous perturbations (SPSA).
  *
- * <p>Each step simulates one new workload twice, with every logarithm of a parameter moved up or down at random, and
+ * <p>Each step simulates one new workload twice, with every feature weight, and the logarithm of every other parameter, moved up or down at random, and
  * then the opposite way. The difference in {@link Trial#computeLoss} updates all parameters. The result is the mean of
  * the last third of the steps. Confirm it with {@link ParameterComparison} on other seeds.
  */
 @CommandLine.Command(name = "planner-tune", mixinStandardHelpOptions = true)
 public final class ParameterSearch implements Runnable {
-    private static final double DEFAULT_PERTURBATION = 0.45;
+    private static final double DEFAULT_PERTURBATION = 0.3;
+    private static final double WEIGHT_PERTURBATION = 0.16;
 
     /** The perturbations of the parameters to which the policy is most sensitive.  */
     private static final Map<String, Double> PERTURBATIONS = Map.of(
@@ -53,10 +54,10 @@ public final class ParameterSearch implements Runnable {
     private String start = ParameterValues.DEFAULT;
 
     @CommandLine.Option(names = "--steps", description = "Default: ${DEFAULT-VALUE}.")
-    private int stepCount = 1_000;
+    private int stepCount = 10_000;
 
     @CommandLine.Option(names = "--learning-rate", description = "Default: ${DEFAULT-VALUE}.")
-    private double learningRate = 0.7;
+    private double learningRate = 0.2;
 
     @CommandLine.Option(
             names = "--max-latency-min",
@@ -67,7 +68,7 @@ public final class ParameterSearch implements Runnable {
     private TrialOptions options = new TrialOptions();
 
     private final Map<String, Double> values = new LinkedHashMap<>();
-    private final Map<String, Double> logSums = new LinkedHashMap<>();
+    private final Map<String, Double> sums = new LinkedHashMap<>();
     private int completedCount;
     private int averagedCount;
 
@@ -81,9 +82,9 @@ public final class ParameterSearch implements Runnable {
         new ForkJoinPool(options.threadCount)
                 .submit(() -> IntStream.range(0, stepCount).parallel().forEach(this::runStep))
                 .join();
-        System.out.println(logSums.entrySet().stream()
+        System.out.println(sums.entrySet().stream()
                 .map(entry -> String.format(
-                        Locale.ROOT, "%s=%.3g", entry.getKey(), Math.exp(entry.getValue() / averagedCount)))
+                        Locale.ROOT, "%s=%.3g", entry.getKey(), entry.getValue() / averagedCount))
                 .collect(Collectors.joining(",")));
     }
 
@@ -95,7 +96,7 @@ public final class ParameterSearch implements Runnable {
         Map<String, Double> direction = new LinkedHashMap<>(center);
         direction.keySet().removeAll(FIXED_NAMES);
         direction.replaceAll((name, unused) ->
-                (random.nextBoolean() ? 1 : -1) * PERTURBATIONS.getOrDefault(name, DEFAULT_PERTURBATION));
+                (random.nextBoolean() ? 1 : -1) * PERTURBATIONS.getOrDefault(name, ParameterValues.isFeatureWeight(name) ? WEIGHT_PERTURBATION : DEFAULT_PERTURBATION));
         double difference =
                 (computeLoss(workload, center, direction, 1) - computeLoss(workload, center, direction, -1)) / 2;
         applyStep(direction, -learningRate * MAX_LOSS_DIFFERENCE * Math.tanh(difference / MAX_LOSS_DIFFERENCE));
@@ -121,12 +122,15 @@ public final class ParameterSearch implements Runnable {
         moveValues(values, direction, distance);
         if (++completedCount > stepCount * 2 / 3) {
             averagedCount++;
-            values.forEach((name, value) -> logSums.merge(name, Math.log(value), Double::sum));
+            values.forEach((name, value) -> sums.merge(name, value, Double::sum));
         }
         System.err.printf(Locale.ROOT, "\r%d of %d steps ", completedCount, stepCount);
     }
 
     private static void moveValues(Map<String, Double> point, Map<String, Double> direction, double distance) {
-        point.replaceAll((name, value) -> value * Math.exp(distance * direction.getOrDefault(name, 0.0)));
+        point.replaceAll((name, value) -> {
+            double step = distance * direction.getOrDefault(name, 0.0);
+            return ParameterValues.isFeatureWeight(name) ? value + step : value * Math.exp(step);
+        });
     }
 }

@@ -1,4 +1,5 @@
 package io.mergeq.benchmarks.tuning;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -30,12 +31,31 @@ final class ParameterValues {
         return fromMap(values);
     }
 
+    /** Returns whether {@code name}, such as {@code path.age}, names one of the {@code FeatureWeights}. */
+    static boolean isFeatureWeight(String name) {
+        return name.contains(".");
+    }
+
     /** Returns a mutable map in the order of the record's components. */
     static Map<String, Double> toMap(PlannerParameters parameters) {
-        return MAPPER.convertValue(parameters, new TypeReference<LinkedHashMap<String, Double>>() {});
+        Map<String, Double> values = new LinkedHashMap<>();
+        MAPPER.valueToTree(parameters).forEachEntry((name, node) -> {
+            if (node.isObject()) {
+                node.forEachEntry((feature, weight) -> values.put(name + "." + feature, weight.doubleValue()));
+            } else {
+                values.put(name, node.doubleValue());
+            }
+        });
+        return values;
     }
 
     static PlannerParameters fromMap(Map<String, Double> values) {
-        return MAPPER.convertValue(values, PlannerParameters.class);
+        ObjectNode root = MAPPER.createObjectNode();
+        values.forEach((name, value) -> {
+            int dotIndex = name.indexOf('.');
+            (dotIndex < 0 ? root : root.withObjectProperty(name.substring(0, dotIndex)))
+                    .put(name.substring(dotIndex + 1), value);
+        });
+        return MAPPER.convertValue(root, PlannerParameters.class);
     }
 }

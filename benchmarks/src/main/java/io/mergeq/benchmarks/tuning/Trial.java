@@ -54,7 +54,8 @@ record Trial(Metrics metrics, double tailMin) {
     /** Returns what the search minimizes: mostly the logarithm of the tail latency, and a little of each guard. */
     double computeLoss() {
         return Math.log(tailMin)
-                + 0.3 * Math.log(Objects.requireNonNull(metrics.p50Min()))
+                + 0.2 * Math.log(Objects.requireNonNull(metrics.p50Min()))
+                + 0.1 * Math.log(Objects.requireNonNull(metrics.failP95Min()))
                 + 0.1 * Math.log(metrics.buildMinutesPerChange())
                 + 25.0 * metrics.falseRejections() / metrics.changes();
     }

@@ -10,7 +10,7 @@ import picocli.CommandLine;
 final class TrialOptions {
     @CommandLine.Option(names = "--profiles", split = ",", description = "Default: ${DEFAULT-VALUE}.")
     List<String> profiles =
-            List.of("peak", "layered", "stacks", "wide-opaque", "bot-waves", "hot-burst", "flaky-hour", "root-edits");
+            List.of("mixed", "peak", "layered", "stacks", "wide-opaque", "bot-waves", "hot-burst", "flaky-hour", "root-edits");
 
     @CommandLine.Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
     long firstSeed = 1;

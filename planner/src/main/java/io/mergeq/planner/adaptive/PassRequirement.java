@@ -18,6 +18,9 @@ final class PassRequirement {
     /** With this many passes required, one more build runs beside them, so that a flake costs no time. */
     static final int IDLE_PASS_COUNT = 3;
 
+    /** An idle queue detects too few intermittent defects to learn their rate, so it assumes at least this one. */
+    static final double MIN_IDLE_INTERMITTENT_PRIOR = 0.005;
+
     private static final int MAX_CONFIRMING_PASSES = 3;
 
     /** A queue is idle while it has this many slots for each pending change, or only one change. */

@@ -149,6 +149,9 @@ final class QueueTracker implements QueueObserver {
         if (outcome == null) {
             model.discardFailures(head.belief, build -> true);
         } else if (outcome.isLanded() || head.rejectable) {
+            if (!outcome.isLanded()) {
+                model.learnConflictGap(head.belief);
+            }
             if (head.hinted) {
                 priors.learnHint(!outcome.isLanded());
             }
@@ -233,11 +236,14 @@ final class QueueTracker implements QueueObserver {
     }
 
     private Head addHead(PendingChange change) {
-        ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
+        ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED), durations.getMeanMs());
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
         head.initialPassCount = change.getConclusiveBuilds().isEmpty() && change.getRunningBuilds().isEmpty()
                 ? PassRequirement.computeInitialPassCount(queue)
                 : Math.min(change.getRequiredPassCount(), PassRequirement.IDLE_PASS_COUNT);
+        if (head.initialPassCount > 1) {
+            belief.raiseIntermittentPrior(PassRequirement.MIN_IDLE_INTERMITTENT_PRIOR);
+        }
         HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
         if (hold != null) {
             head.holdCount = hold.holdCount();

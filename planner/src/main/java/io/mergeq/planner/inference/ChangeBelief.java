@@ -1,4 +1,5 @@
 package io.mergeq.planner.inference;
+import io.mergeq.planner.prior.ConflictGaps;
 
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -49,6 +50,11 @@ public final class ChangeBelief {
     /** The evidence from before the change was held, if it was. */
     @Nullable
     RetainedEvidence retainedEvidence;
+
+    ConflictGaps.Factors gapFactors = ConflictGaps.Factors.UNIFORM;
+
+    /** The initial weight of the change's pairs, by {@link ConflictGaps.Factors#findBin}. */
+    final double[] pairWeightsByGap = new double[ConflictGaps.BIN_COUNT];
 
     CauseCollector.@Nullable Visit visit;
 
@@ -103,6 +109,10 @@ public final class ChangeBelief {
     /** Returns the probability that nothing but flakes fails a build of this change whose assumptions hold. */
     public double getSoundProbability() {
         return 1 - attributedRisk - getUntestedDefectProbability() - getUntestedConflictProbability();
+    }
+
+    public void raiseIntermittentPrior(double minProbability) {
+        intermittentPrior = Math.max(intermittentPrior, minProbability);
     }
 
     /** Sets the probability that the stack parent lands, without which no conflict with this change is harmful. */
@@ -208,9 +218,10 @@ public final class ChangeBelief {
 
     /** Returns a weight for a conflict on one target, whose sum over the shared targets is similar for all pairs. */
     double getPairWeight(ChangeBelief partner) {
-        return narrowFactor * wideFactor > partner.narrowFactor * partner.wideFactor
-                ? narrowFactor * partner.wideFactor
-                : partner.narrowFactor * wideFactor;
+        return gapFactors.getFactor(acceptedAtMs - partner.acceptedAtMs)
+                * (narrowFactor * wideFactor > partner.narrowFactor * partner.wideFactor
+                        ? narrowFactor * partner.wideFactor
+                        : partner.narrowFactor * wideFactor);
     }
 
     /** Returns the share of one target of {@code partner} in the weight of all pairs of this change. */

@@ -32,7 +32,9 @@ final class TargetEntry {
         for (int index = 0; index < count; index++) {
             ChangeBelief partner = target.entries.get(aheadCount - count + index).change;
             untestedPartners[index] = partner;
-            untestedPairWeight += change.getPairWeight(partner);
+            double weight = change.getPairWeight(partner);
+            untestedPairWeight += weight;
+            change.pairWeightsByGap[change.gapFactors.findBin(change.acceptedAtMs - partner.acceptedAtMs)] += weight;
         }
         change.untestedPairWeight += untestedPairWeight;
         this.prerequisites = new PrerequisiteCandidates(this, untestedPartners);

@@ -21,7 +21,7 @@ public final class FailurePriors {
     private final MovingAverage defectRate = new MovingAverage(0.07, 50, 2000);
     private final MovingAverage conflictRate = new MovingAverage(0.015, 1000, 5000);
     private final MovingAverage prerequisiteRate = new MovingAverage(0.005, 200, 3000);
-    private final MovingAverage intermittentRate = new MovingAverage(0.002, 200, 2000);
+    private final MovingAverage intermittentRate = new MovingAverage(0, 200, 2000);
     private final MovingAverage hintPrecision = new MovingAverage(0.3, 5, 200);
     private final MovingAverage opaqueShare = new MovingAverage(0, 2, 100);
     private final MovingAverage cancelRate = new MovingAverage(0.01, 100, 3000);

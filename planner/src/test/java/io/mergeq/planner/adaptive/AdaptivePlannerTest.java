@@ -1,4 +1,5 @@
 package io.mergeq.planner.adaptive;
+import io.mergeq.core.queue.Verdict;
 
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
@@ -78,8 +79,36 @@ class AdaptivePlannerTest {
     }
 
     @Test
+    void holdsASuspectThatKeepsAPassedChangeFromLanding() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        queue.makeBusy();
+        queue.submitChange("timed", "v");
+        Build timedBuild = queue.fundBuild("timed", SPECULATIVE);
+        queue.advanceTime(60_000);
+        queue.finishBuild(timedBuild, PASSED);
+        queue.submitChange("slow", "t");
+        queue.submitChange("suspect", "t", "u");
+        queue.submitChange("waiting", "u");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            queue.finishBuild(queue.fundBuild("suspect", PROBE), FAILED, "t");
+            queue.finishBuild(queue.fundBuild("suspect", SPECULATIVE), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("waiting", SPECULATIVE, "suspect"), PASSED);
+        queue.getPlanner().planRound(60_000).forEach(command -> assertThat(command).isNotInstanceOf(Command.HoldSuspect.class));
+
+        queue.advanceTime(600_000);
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.findVerdict("waiting")).isInstanceOf(Verdict.Landed.class);
+        assertThat(queue.getView().getMainline().getHeldChanges()).singleElement().hasToString("suspect");
+        queue.passPlannedBuilds("slow");
+        assertThat(queue.getPlanner().getLandProbability(queue.getChange("suspect"))).as("after its release").isLessThan(0.1);
+    }
+
+    @Test
     void onePassDoesNotLandAChangeThatKeepsFailingOtherBuilds() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        queue.makeBusy();
         queue.submitChange("dependency", "u");
         queue.submitChange("head", "t", "u");
         for (int attempt = 0; attempt < 5; attempt++) {

@@ -1,4 +1,6 @@
 package io.mergeq.planner.inference;
+import java.util.List;
+import java.util.stream.IntStream;
 
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
@@ -72,6 +74,7 @@ class OutcomeModelTest {
 
     @Test
     void passesOverrideEarlierFailuresOnceAnIntermittentDefectIsUnlikely() {
+        queue.makeBusy();
         queue.submitChange("dependency", "u");
         queue.submitChange("head", "t", "u");
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), FAILED, "t");
@@ -103,6 +106,7 @@ class OutcomeModelTest {
 
     @Test
     void changeThatFailsWithoutItsPrerequisiteLandsAfterIt() {
+        queue.makeBusy();
         queue.submitChange("prerequisite", "t");
         queue.submitChange("head", "t");
         for (int attempt = 0; attempt < 4; attempt++) {
@@ -127,6 +131,53 @@ class OutcomeModelTest {
         queue.replacePlanner();
 
         assertThat(getProbability("dependency")).isLessThan(0.5).isCloseTo(expected, within(0.02));
+    }
+
+    @Test
+    void changeThatPassesWithItsPrerequisiteIsNoIntermittentDefect() {
+        queue.makeBusy();
+        List.of("prerequisite", "bystander", "head").forEach(id -> queue.submitChange(id, "t"));
+        queue.finishBuild(queue.fundProbe("head", "prerequisite"), PASSED);
+        for (int attempt = 0; attempt < 5; attempt++) {
+            queue.finishBuild(queue.fundProbe("head", "bystander"), FAILED, "t");
+        }
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        queue.runRound();
+
+        assertThat(getProbability("head")).isGreaterThan(0.95);
+        assertThat(queue.getChange("head").getRequiredPassCount()).isEqualTo(1);
+    }
+
+    @Test
+    void hintMovesTheRiskToItsChange() {
+        List.of("a", "b", "c", "head").forEach(id -> queue.submitChange(id, "t"));
+        queue.failBuildWithHint(queue.fundBuild("head", SPECULATIVE), "t", "b");
+
+        assertThat(getProbability("b")).isLessThan(0.5);
+        assertThat(List.of("a", "c", "head")).allMatch(id -> getProbability(id) > 0.8);
+    }
+
+    @Test
+    void hintsDoNotFailAChange() {
+        queue.makeBusy();
+        for (int index = 0; index < 30; index++) {
+            String id = "defective" + index;
+            queue.submitChange(id, "t");
+            while (queue.getChange(id) != null) {
+                queue.runRoundsUntilIdle();
+                queue.findRunningBuild(id).ifPresent(build -> queue.failBuildWithHint(build, "t", id));
+            }
+        }
+        List.of("sound", "cause", "witness").forEach(id -> queue.submitChange(id, "t"));
+        queue.failBuildWithHint(queue.fundBuild("sound", SPECULATIVE), "t", "sound");
+        queue.failBuildWithHint(queue.fundBuild("witness", SPECULATIVE), "t", "sound");
+        assertThat(getProbability("sound")).as("with reliable hints").isLessThan(0.017);
+
+        queue.runRoundsUntilIdle();
+
+        assertThat(queue.getChange("sound").isFailureDeferred()).isFalse();
+        queue.passPlannedBuilds("sound");
+        assertThat(queue.findVerdict("sound")).isInstanceOf(Verdict.Landed.class);
     }
 
     private double getProbability(String id) {
