@@ -1,6 +1,4 @@
 package io.mergeq.planner;
-import java.util.stream.IntStream;
-import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +24,8 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.attribution.FailureAttribution;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A state machine with one large worker, driven by a planner. Tests decide the results of changes' builds. */
@@ -133,7 +133,8 @@ public final class PlannedQueue {
         applyCommand(new Command.FinishBuild(
                 build.getId(),
                 SESSION,
-                new BuildReport(BuildResult.FAILED, List.of(failedTarget), "", null, List.of(new ChangeId(hintedChange)))));
+                new BuildReport(
+                        BuildResult.FAILED, List.of(failedTarget), "", null, List.of(new ChangeId(hintedChange)))));
     }
 
     private Build fundBuild(Command.FundBuild command) {

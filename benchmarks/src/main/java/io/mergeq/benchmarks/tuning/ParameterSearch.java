@@ -83,8 +83,7 @@ public final class ParameterSearch implements Runnable {
                 .submit(() -> IntStream.range(0, stepCount).parallel().forEach(this::runStep))
                 .join();
         System.out.println(sums.entrySet().stream()
-                .map(entry -> String.format(
-                        Locale.ROOT, "%s=%.3g", entry.getKey(), entry.getValue() / averagedCount))
+                .map(entry -> String.format(Locale.ROOT, "%s=%.3g", entry.getKey(), entry.getValue() / averagedCount))
                 .collect(Collectors.joining(",")));
     }
 
@@ -95,8 +94,9 @@ public final class ParameterSearch implements Runnable {
         Map<String, Double> center = copyValues();
         Map<String, Double> direction = new LinkedHashMap<>(center);
         direction.keySet().removeAll(FIXED_NAMES);
-        direction.replaceAll((name, unused) ->
-                (random.nextBoolean() ? 1 : -1) * PERTURBATIONS.getOrDefault(name, ParameterValues.isFeatureWeight(name) ? WEIGHT_PERTURBATION : DEFAULT_PERTURBATION));
+        direction.replaceAll((name, unused) -> (random.nextBoolean() ? 1 : -1)
+                * PERTURBATIONS.getOrDefault(
+                        name, ParameterValues.isFeatureWeight(name) ? WEIGHT_PERTURBATION : DEFAULT_PERTURBATION));
         double difference =
                 (computeLoss(workload, center, direction, 1) - computeLoss(workload, center, direction, -1)) / 2;
         applyStep(direction, -learningRate * MAX_LOSS_DIFFERENCE * Math.tanh(difference / MAX_LOSS_DIFFERENCE));

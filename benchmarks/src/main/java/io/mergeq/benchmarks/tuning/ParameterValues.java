@@ -1,8 +1,7 @@
 package io.mergeq.benchmarks.tuning;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
-import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import io.mergeq.planner.PlannerParameters;
 import java.util.LinkedHashMap;

@@ -9,8 +9,8 @@ import picocli.CommandLine;
 /** The options that choose the workloads. */
 final class TrialOptions {
     @CommandLine.Option(names = "--profiles", split = ",", description = "Default: ${DEFAULT-VALUE}.")
-    List<String> profiles =
-            List.of("mixed", "peak", "layered", "stacks", "wide-opaque", "bot-waves", "hot-burst", "flaky-hour", "root-edits");
+    List<String> profiles = List.of(
+            "mixed", "peak", "layered", "stacks", "wide-opaque", "bot-waves", "hot-burst", "flaky-hour", "root-edits");
 
     @CommandLine.Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
     long firstSeed = 1;

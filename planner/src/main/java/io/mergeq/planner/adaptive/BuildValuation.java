@@ -132,7 +132,8 @@ final class BuildValuation {
                     ? 1
                     : Bounds.min(1, soundProbability + head.belief.getIntermittentProbability());
         }
-        if (head.initialPassCount > 1 && path.runningCount >= path.missingPassCount + head.initialPassCount - 2 - path.failureCount) {
+        if (head.initialPassCount > 1
+                && path.runningCount >= path.missingPassCount + head.initialPassCount - 2 - path.failureCount) {
             // Further builds would let an intermittent defect collect its passes more easily.
             return 0;
         }

@@ -131,7 +131,9 @@ final class CandidateStream {
 
     private ProbeDesign designProbe(Head[] dependencies) {
         // A failed probe with many dependencies that names no target has too many explanations to be useful.
-        if (needsConfirmingFailure() || context.queue().getRulesVersion() < RulesVersion.V2 || context.priors().areFailuresOpaque()) {
+        if (needsConfirmingFailure()
+                || context.queue().getRulesVersion() < RulesVersion.V2
+                || context.priors().areFailuresOpaque()) {
             return ProbeDesign.ALONE;
         }
         ProbeDesign design = SuspectProbe.designProbe(head, dependencies, context.parameters());
@@ -143,7 +145,9 @@ final class CandidateStream {
      * gives the second failure that a verdict needs.
      */
     private boolean needsConfirmingFailure() {
-        return head.holdCount > 0 && !head.isLikelyToLand() && head.change.getConclusiveBuilds().isEmpty();
+        return head.holdCount > 0
+                && !head.isLikelyToLand()
+                && head.change.getConclusiveBuilds().isEmpty();
     }
 
     private void addResult(TrackedBuild tracked) {
@@ -177,7 +181,7 @@ final class CandidateStream {
             addPathBuild(path, build.getKind(), nowMs + remainingMs);
         }
         // Preemption forfeits the elapsed time and saves only the remaining time.
-        value *= 1 + elapsedMs / remainingMs;
+        value *= Math.pow(1 + elapsedMs / remainingMs, context.parameters().progressExponent());
         if (value < worstValue) {
             worstValue = value;
             worstBuild = build;
@@ -215,14 +219,17 @@ final class CandidateStream {
             // No starvation: every change becomes the oldest, and then only this build can decide it.
             return Double.MAX_VALUE;
         }
-        return applyReplacementFloor(valuation.getPathValue(path) * correction.getPathFactor(path), path.interrupted && path.runningCount == 0);
+        return applyReplacementFloor(
+                valuation.getPathValue(path) * correction.getPathFactor(path),
+                path.interrupted && path.runningCount == 0);
     }
 
     private double getProbeValue(ProbeDesign design) {
         if (needsConfirmingFailure()) {
             return context.parameters().maxSlotPrice();
         }
-        return applyReplacementFloor(valuation.getProbeValue(design) * correction.getProbeFactor(design), probeInterrupted);
+        return applyReplacementFloor(
+                valuation.getProbeValue(design) * correction.getProbeFactor(design), probeInterrupted);
     }
 
     /** A build that replaces one on a silent worker is worth at least an idle slot. */

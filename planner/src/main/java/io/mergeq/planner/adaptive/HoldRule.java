@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Decides when a suspect is held. A hold discards the suspect's builds and its index in the queue, so it waits until the suspect
- * delays others: by keeping a passed change from landing, or by leaving its dependents' paths uncertain for long.
+ * keeps a passed change from landing, and that change is late.
  */
 final class HoldRule {
     /** After this many holds a change keeps its index, so that it reaches a verdict. */
@@ -24,14 +24,8 @@ final class HoldRule {
         }
         PlannerParameters parameters = context.parameters();
         double scaleMs = context.costs().getTimeScaleMs();
-        double risk = head.belief.getAttributedRisk();
-        if (!head.rejectable
-                && risk > parameters.undecidedHoldProbability()
-                && nowMs - head.queuedAtMs > parameters.undecidedHoldAge() * scaleMs) {
-            return true;
-        }
         double maxQueuedAtMs = nowMs - parameters.blockingHoldAge() * scaleMs;
-        return risk > parameters.holdProbability()
+        return head.belief.getAttributedRisk() > parameters.holdProbability()
                 && head.queuedAtMs < maxQueuedAtMs
                 && head.nextResultAtMs > nowMs + parameters.holdGracePeriod() * scaleMs
                 && Arrays.stream(context.graph().listDependents(head))

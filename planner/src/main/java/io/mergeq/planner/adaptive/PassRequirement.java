@@ -51,7 +51,9 @@ final class PassRequirement {
         int idlePassCount = head.initialPassCount == 1 || failureCount <= head.initialPassCount - 2
                 ? head.initialPassCount
                 : Math.min(VerdictRules.MAX_REQUIRED_PASSES, PASSES_PER_FAILURE * failureCount);
-        return Math.max(idlePassCount, computeConfirmingPassCount(head, context.parameters().maxIntermittentOdds()));
+        return Math.max(
+                idlePassCount,
+                computeConfirmingPassCount(head, context.parameters().maxIntermittentOdds()));
     }
 
     /** Returns the number of pending changes, relative to the most that an idle queue has. */

@@ -20,7 +20,11 @@ import java.util.SplittableRandom;
  * @param chosenDependencies the dependencies that the probe includes in any case
  */
 record ProbeDesign(
-        double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue, List<Head> chosenDependencies) {
+        double inclusionProbability,
+        double conclusiveProbability,
+        double conflictCoverage,
+        double pooledValue,
+        List<Head> chosenDependencies) {
     static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0, List.of());
 
     /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
@@ -64,7 +68,7 @@ record ProbeDesign(
                 Math.exp(-share * (singleRisk + share * pairRisk)),
                 untestedCount > ineligibleCount ? share * (1 - ineligibleCount / untestedCount) : 0,
                 share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount),
- List.of());
+                List.of());
     }
 
     /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */
@@ -87,7 +91,9 @@ record ProbeDesign(
 
     /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */
     private static double getSingleRisk(Head head, Head dependency) {
-        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency) + dependency.cancelProbability + dependency.belief.getPrerequisiteProbability();
+        double risk = dependency.defectRisk * head.estimateSharedFraction(dependency)
+                + dependency.cancelProbability
+                + dependency.belief.getPrerequisiteProbability();
         if (dependency.attributedRisk > 0) {
             risk += dependency.attributedRisk * (1 - dependency.belief.getConflictShare());
         }

@@ -1,5 +1,4 @@
 package io.mergeq.planner.adaptive;
-import java.util.Objects;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
@@ -25,6 +24,7 @@ import io.mergeq.planner.prior.FailurePriors;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,9 +149,6 @@ final class QueueTracker implements QueueObserver {
         if (outcome == null) {
             model.discardFailures(head.belief, build -> true);
         } else if (outcome.isLanded() || head.rejectable) {
-            if (!outcome.isLanded()) {
-                model.learnConflictGap(head.belief);
-            }
             if (head.hinted) {
                 priors.learnHint(!outcome.isLanded());
             }
@@ -236,9 +233,10 @@ final class QueueTracker implements QueueObserver {
     }
 
     private Head addHead(PendingChange change) {
-        ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED), durations.getMeanMs());
+        ChangeBelief belief = model.addChange(change, queue.getFinalCount(FinalState.LANDED));
         Head head = graph.addHead(change, belief, model.findNeighbors(belief));
-        head.initialPassCount = change.getConclusiveBuilds().isEmpty() && change.getRunningBuilds().isEmpty()
+        head.initialPassCount = change.getConclusiveBuilds().isEmpty()
+                        && change.getRunningBuilds().isEmpty()
                 ? PassRequirement.computeInitialPassCount(queue)
                 : Math.min(change.getRequiredPassCount(), PassRequirement.IDLE_PASS_COUNT);
         if (head.initialPassCount > 1) {
@@ -305,7 +303,10 @@ final class QueueTracker implements QueueObserver {
         } else if (record.result() == BuildResult.FAILED
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
             BuildReport report = Objects.requireNonNull(record.completion()).report();
-            report.hintedChanges().stream().map(graph::findHead).filter(Objects::nonNull).forEach(hinted -> hinted.hinted = true);
+            report.hintedChanges().stream()
+                    .map(graph::findHead)
+                    .filter(Objects::nonNull)
+                    .forEach(hinted -> hinted.hinted = true);
             model.observeFailure(
                     tracked.tree,
                     report,

@@ -129,8 +129,12 @@ final class ValueAllocator {
     private double getPrice(int freeCount, int capacity) {
         double reserve = parameters.reserveShare() * capacity;
         double minPrice = parameters.minSlotPrice();
-        return freeCount >= reserve
-                ? minPrice
-                : minPrice * Math.pow(parameters.maxSlotPrice() / minPrice, 1 - freeCount / reserve);
+        if (freeCount >= reserve) {
+            return minPrice;
+        }
+        double logPrice =
+                Math.log(minPrice) + (1 - freeCount / reserve) * Math.log(parameters.maxSlotPrice() / minPrice);
+        double weight = parameters.priceMemory() / (1 + parameters.priceMemory());
+        return Math.max(minPrice, Math.exp(weight * meanLogPrice + (1 - weight) * logPrice));
     }
 }

@@ -22,7 +22,8 @@ final class ValueCorrection {
             uncertainty += share;
             waitMs += share * Bounds.clamp(dependency.nextResultAtMs - nowMs, 0, scaleMs);
         }
-        double load = (context.graph().getHeads().size() + 1.0) / ValueAllocator.getCapacity(context.queue().getLedger());
+        double load = (context.graph().getHeads().size() + 1.0)
+                / ValueAllocator.getCapacity(context.queue().getLedger());
         this.parameters = context.parameters();
         this.features = new FeatureWeights(
                 /* bias= */ 1,
@@ -58,7 +59,8 @@ final class ValueCorrection {
     }
 
     private double computeFactor(double headSum, FeatureWeights weights, double doubt) {
-        double doubtWeight = weights.doubt() + weights.doubtLoad() * features.load() + weights.doubtAge() * features.age();
+        double doubtWeight =
+                weights.doubt() + weights.doubtLoad() * features.load() + weights.doubtAge() * features.age();
         return Math.exp(headSum + (3 * doubt - 1) * doubtWeight);
     }
 }

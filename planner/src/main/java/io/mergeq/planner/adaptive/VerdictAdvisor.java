@@ -1,8 +1,6 @@
 package io.mergeq.planner.adaptive;
 
-import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
-import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.VerdictRules;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.inference.ConflictEstimate;
@@ -42,7 +40,9 @@ final class VerdictAdvisor {
     }
 
     void scheduleCheck(Head head) {
-        if (Math.max(head.attributedRisk, head.belief.getVerdictRisk()) > PassRequirement.MIN_INTERMITTENT_PROBABILITY || head.initialPassCount > 1 || head.change.getRequiredPassCount() > 1) {
+        if (Math.max(head.attributedRisk, head.belief.getVerdictRisk()) > PassRequirement.MIN_INTERMITTENT_PROBABILITY
+                || head.initialPassCount > 1
+                || head.change.getRequiredPassCount() > 1) {
             headsToCheck.add(head);
         }
     }

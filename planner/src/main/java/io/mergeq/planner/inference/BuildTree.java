@@ -1,9 +1,9 @@
 package io.mergeq.planner.inference;
-import io.mergeq.core.queue.ChangeId;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,4 @@
 package io.mergeq.planner.inference;
-import io.mergeq.planner.prior.ConflictGaps;
 
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -50,11 +49,6 @@ public final class ChangeBelief {
     /** The evidence from before the change was held, if it was. */
     @Nullable
     RetainedEvidence retainedEvidence;
-
-    ConflictGaps.Factors gapFactors = ConflictGaps.Factors.UNIFORM;
-
-    /** The initial weight of the change's pairs, by {@link ConflictGaps.Factors#findBin}. */
-    final double[] pairWeightsByGap = new double[ConflictGaps.BIN_COUNT];
 
     CauseCollector.@Nullable Visit visit;
 
@@ -218,10 +212,9 @@ public final class ChangeBelief {
 
     /** Returns a weight for a conflict on one target, whose sum over the shared targets is similar for all pairs. */
     double getPairWeight(ChangeBelief partner) {
-        return gapFactors.getFactor(acceptedAtMs - partner.acceptedAtMs)
-                * (narrowFactor * wideFactor > partner.narrowFactor * partner.wideFactor
-                        ? narrowFactor * partner.wideFactor
-                        : partner.narrowFactor * wideFactor);
+        return narrowFactor * wideFactor > partner.narrowFactor * partner.wideFactor
+                ? narrowFactor * partner.wideFactor
+                : partner.narrowFactor * wideFactor;
     }
 
     /** Returns the share of one target of {@code partner} in the weight of all pairs of this change. */
@@ -292,9 +285,8 @@ public final class ChangeBelief {
         double maxVerdictRisk = verdictRisk;
         verdictRisk = Math.max(verdictRisk, odds / (1 + odds));
         // The further groups add as much to the risk with hints as to the risk without.
-        attributedRisk = mainSuspicion == null
-                ? 0
-                : Math.min(1, mainSuspicion.attributedRisk + verdictRisk - maxVerdictRisk);
+        attributedRisk =
+                mainSuspicion == null ? 0 : Math.min(1, mainSuspicion.attributedRisk + verdictRisk - maxVerdictRisk);
         markStale();
         boolean hasMoved = Math.abs(attributedRisk - propagatedRisk) > PROPAGATION_THRESHOLD;
         propagatedRisk = hasMoved ? attributedRisk : propagatedRisk;

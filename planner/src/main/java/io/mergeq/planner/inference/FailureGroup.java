@@ -173,14 +173,16 @@ public final class FailureGroup {
             suspicions = new ArrayList<>();
             excessFlakeRate = computeSuspicions(priors, parameters, 1, suspicions);
             if (priors.getHintFactor() > 1
-                    && failures.stream().anyMatch(failure -> !failure.tree().hintedChanges.isEmpty())) {
+                    && failures.stream()
+                            .anyMatch(failure -> !failure.tree().hintedChanges.isEmpty())) {
                 List<Suspicion> hinted = new ArrayList<>();
                 computeSuspicions(priors, parameters, priors.getHintFactor(), hinted);
                 for (int index = 0; index < hinted.size(); index++) {
                     suspicions.get(index).applyHints(hinted.get(index));
                 }
             }
-            suspicions.removeIf(suspicion -> Math.max(suspicion.involvement, suspicion.attributedRisk) < MIN_INVOLVEMENT);
+            suspicions.removeIf(
+                    suspicion -> Math.max(suspicion.involvement, suspicion.attributedRisk) < MIN_INVOLVEMENT);
             recordLikelyCauses();
         }
         if (target != null && target.group == this) {

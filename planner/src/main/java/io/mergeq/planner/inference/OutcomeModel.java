@@ -1,8 +1,7 @@
 package io.mergeq.planner.inference;
-import io.mergeq.planner.prior.ConflictGaps;
-import io.mergeq.core.ledger.BuildReport;
 
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
@@ -56,7 +55,6 @@ public final class OutcomeModel {
 
     private final Deque<ChangeBelief> staleBeliefs = new ArrayDeque<>();
     private final MovingAverage meanPairFactor = new MovingAverage(1, 1, 1000);
-    private final ConflictGaps conflictGaps = new ConflictGaps();
     private long addedCount;
     private long size;
 
@@ -76,17 +74,17 @@ public final class OutcomeModel {
     }
 
     /** Adds {@code change}, after all of its dependencies. {@code mainlineLength} changes have landed. */
-    public ChangeBelief addChange(PendingChange change, long mainlineLength, double meanDurationMs) {
+    public ChangeBelief addChange(PendingChange change, long mainlineLength) {
         ChangeSpec spec = change.getSpec();
         ChangeBelief belief =
                 new ChangeBelief(spec, change.getRank(), addedCount++, change.getAcceptedAtMs(), staleBeliefs);
-        if (parameters.learnGaps() > 0) belief.gapFactors = conflictGaps.getFactors(meanDurationMs);
         targets.addChange(belief, parameters.similarityExponent());
         if (mainlineLength > 0
                 && !(change.getConclusiveBuilds().isEmpty()
                         && change.getRunningBuilds().isEmpty())) {
             // One partner stands for the dependencies that have landed since the earlier builds, which may omit them.
-            ChangeBelief landed = new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, belief.acceptedAtMs, staleBeliefs);
+            ChangeBelief landed =
+                    new ChangeBelief(LANDED_CHANGES, Long.MIN_VALUE, -1, belief.acceptedAtMs, staleBeliefs);
             landed.setTargetCount(belief.targetCount, parameters.similarityExponent());
             landed.mainlineIndex = mainlineLength - 1;
             landed.markRemoved();
@@ -168,14 +166,6 @@ public final class OutcomeModel {
     /** Returns the number of elementary steps taken so far. */
     public long getWorkCount() {
         return workCount + groups.getWorkCount();
-    }
-
-    /** Learns from {@code change}, which has failed, which partners conflicts have. */
-    public void learnConflictGap(ChangeBelief change) {
-        if (change.retainedEvidence == null) {
-            conflictGaps.learnConflict(
-                    change.gapFactors, change.pairWeightsByGap, change.retainEvidence().computeGapProbabilities(change));
-        }
     }
 
     public void removeLandedChange(ChangeBelief change, long mainlineIndex) {

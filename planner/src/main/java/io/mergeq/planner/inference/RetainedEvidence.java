@@ -1,6 +1,4 @@
 package io.mergeq.planner.inference;
-import io.mergeq.planner.prior.ConflictGaps;
-import java.util.Arrays;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -47,14 +45,6 @@ public final class RetainedEvidence {
 
     public boolean isSuspect() {
         return risk > MIN_RISK;
-    }
-
-    /** Returns the probability of a conflict of {@code change} with a landed partner, by {@link ConflictGaps.Factors#findBin}. */
-    double[] computeGapProbabilities(ChangeBelief change) {
-        double[] odds = new double[ConflictGaps.BIN_COUNT];
-        oddsByPartner.forEach((partner, partnerOdds) -> odds[change.gapFactors.findBin(change.acceptedAtMs - partner.acceptedAtMs)] += partner.isLanded() ? partnerOdds : 0);
-        double scale = conflictShare / Math.max(Double.MIN_NORMAL, Arrays.stream(odds).sum());
-        return Arrays.stream(odds).map(value -> scale * value).toArray();
     }
 
     ConflictEstimate estimateConflict() {

@@ -32,9 +32,7 @@ final class TargetEntry {
         for (int index = 0; index < count; index++) {
             ChangeBelief partner = target.entries.get(aheadCount - count + index).change;
             untestedPartners[index] = partner;
-            double weight = change.getPairWeight(partner);
-            untestedPairWeight += weight;
-            change.pairWeightsByGap[change.gapFactors.findBin(change.acceptedAtMs - partner.acceptedAtMs)] += weight;
+            untestedPairWeight += change.getPairWeight(partner);
         }
         change.untestedPairWeight += untestedPairWeight;
         this.prerequisites = new PrerequisiteCandidates(this, untestedPartners);

@@ -1,5 +1,4 @@
 package io.mergeq.planner.adaptive;
-import io.mergeq.core.queue.Verdict;
 
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
@@ -11,6 +10,7 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
 import java.util.List;
@@ -94,15 +94,21 @@ class AdaptivePlannerTest {
             queue.finishBuild(queue.fundBuild("suspect", SPECULATIVE), FAILED, "t");
         }
         queue.finishBuild(queue.fundBuild("waiting", SPECULATIVE, "suspect"), PASSED);
-        queue.getPlanner().planRound(60_000).forEach(command -> assertThat(command).isNotInstanceOf(Command.HoldSuspect.class));
+        queue.getPlanner()
+                .planRound(60_000)
+                .forEach(command -> assertThat(command).isNotInstanceOf(Command.HoldSuspect.class));
 
         queue.advanceTime(600_000);
         queue.runRoundsUntilIdle();
 
         assertThat(queue.findVerdict("waiting")).isInstanceOf(Verdict.Landed.class);
-        assertThat(queue.getView().getMainline().getHeldChanges()).singleElement().hasToString("suspect");
+        assertThat(queue.getView().getMainline().getHeldChanges())
+                .singleElement()
+                .hasToString("suspect");
         queue.passPlannedBuilds("slow");
-        assertThat(queue.getPlanner().getLandProbability(queue.getChange("suspect"))).as("after its release").isLessThan(0.1);
+        assertThat(queue.getPlanner().getLandProbability(queue.getChange("suspect")))
+                .as("after its release")
+                .isLessThan(0.1);
     }
 
     @Test

@@ -1,6 +1,4 @@
 package io.mergeq.planner.inference;
-import java.util.List;
-import java.util.stream.IntStream;
 
 import static io.mergeq.core.ledger.BuildKind.PROBE;
 import static io.mergeq.core.ledger.BuildKind.SPECULATIVE;
@@ -12,6 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.PlannedQueue;
 import io.mergeq.planner.Policy;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
