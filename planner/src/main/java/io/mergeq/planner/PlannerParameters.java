@@ -2,7 +2,7 @@ package io.mergeq.planner;
 
 /**
  * The tuned constants of the default policy. Times are in mean build durations, and cost rates in the unit of the slot
- * price. {@code benchmarks/run planner-parameters} compares and tunes them.
+ * price. {@code benchmarks/run planner-compare} compares them, and {@code planner-tune} fits them.
  *
  * @param baseRate the cost rate of any change's latency
  * @param tailRate the further cost rate of a latency in the tail, at a slot price of 1

@@ -24,7 +24,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.planner.attribution.FailureAttribution;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -123,12 +123,6 @@ public final class PlannedQueue {
         return fundBuild(Command.FundBuild.createProbe(new ChangeId(head), List.of(new ChangeId(included))));
     }
 
-    public Optional<Build> findRunningBuild(String head) {
-        return Stream.ofNullable(getChange(head))
-                .flatMap(change -> change.getRunningBuilds().stream())
-                .findFirst();
-    }
-
     public void failBuildWithHint(Build build, String failedTarget, String hintedChange) {
         applyCommand(new Command.FinishBuild(
                 build.getId(),
@@ -149,11 +143,15 @@ public final class PlannedQueue {
                 new Command.FinishBuild(build.getId(), SESSION, new BuildReport(result, List.of(failedTargets), "")));
     }
 
-    /** Passes the builds that the planner funds for {@code id}, which has no dependency, until it is final. */
+    /** Passes the builds that the planner funds for {@code id}, which has no dependency, until it leaves the graph. */
     public void passPlannedBuilds(String id) {
-        while (getChange(id) != null) {
-            runRoundsUntilIdle();
-            finishBuild(getChange(id).getRunningBuilds().get(0), BuildResult.PASSED);
+        finishPlannedBuilds(id, build -> finishBuild(build, BuildResult.PASSED));
+    }
+
+    public void finishPlannedBuilds(String id, Consumer<Build> finisher) {
+        for (runRoundsUntilIdle(); getChange(id) != null; runRoundsUntilIdle()) {
+            assertThat(getChange(id).getBuildRecords()).hasSizeLessThan(20);
+            finisher.accept(getChange(id).getRunningBuilds().get(0));
         }
     }
 

@@ -9,6 +9,7 @@ import io.mergeq.planner.prior.FailurePriors;
 record PlanningContext(
         QueueView queue,
         HeadGraph graph,
+        HeldSuspects heldSuspects,
         DelayCostModel costs,
         FailurePriors priors,
         DurationPrior durations,

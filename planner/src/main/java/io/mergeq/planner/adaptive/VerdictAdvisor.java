@@ -76,6 +76,9 @@ final class VerdictAdvisor {
             if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
                 return null;
             }
+            if (HoldRule.mayLackHeldPrerequisite(head, context)) {
+                return new Command.HoldSuspect(head.id);
+            }
             ConflictEstimate conflict = head.belief.estimateConflict();
             return new Command.FailChange(head.id, conflict.conflictsWith(), conflict.candidates());
         }

@@ -112,6 +112,23 @@ class AdaptivePlannerTest {
     }
 
     @Test
+    void doesNotFailAChangeWhosePrerequisiteIsHeld() {
+        PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
+        queue.makeBusy();
+        queue.submitChange("slow", "t");
+        queue.submitChange("prerequisite", "t", "u");
+        queue.submitChange("head", "u");
+        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        queue.applyCommand(new Command.HoldSuspect(new ChangeId("prerequisite")));
+
+        queue.finishPlannedBuilds("head", build -> queue.finishBuild(build, FAILED, "u"));
+
+        assertThat(queue.findVerdict("head")).isNull();
+        List.of("slow", "prerequisite", "head").forEach(queue::passPlannedBuilds);
+        assertThat(queue.findVerdict("head")).isInstanceOf(Verdict.Landed.class);
+    }
+
+    @Test
     void onePassDoesNotLandAChangeThatKeepsFailingOtherBuilds() {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
         queue.makeBusy();

@@ -162,10 +162,7 @@ class OutcomeModelTest {
         for (int index = 0; index < 30; index++) {
             String id = "defective" + index;
             queue.submitChange(id, "t");
-            while (queue.getChange(id) != null) {
-                queue.runRoundsUntilIdle();
-                queue.findRunningBuild(id).ifPresent(build -> queue.failBuildWithHint(build, "t", id));
-            }
+            queue.finishPlannedBuilds(id, build -> queue.failBuildWithHint(build, "t", id));
         }
         List.of("sound", "cause", "witness").forEach(id -> queue.submitChange(id, "t"));
         queue.failBuildWithHint(queue.fundBuild("sound", SPECULATIVE), "t", "sound");
