@@ -4,15 +4,16 @@
 import functools
 import os
 import re
-import subprocess
-import sys
 from dataclasses import dataclass
 from pathlib import Path
 from xml.etree import ElementTree
 
-from recipe import Target, list_own_paths, report_failed_target, run_recipe
+from recipe import Target, list_file_locations, list_own_paths, report_failed_target, run_recipe, run_tool
 
 FAILED_PROJECT = re.compile(r"\[ERROR\] Failed to execute goal .*?on project ([^\s:]+):")
+QUALIFIED_CLASS = re.compile(r"(?<![\w./])(?!javax?\.)((?:[a-z]\w*\.)+[A-Z]\w*)")
+MISSING_CLASS = re.compile(r"symbol: +class (\w+)")
+TEST_FRAME = re.compile(r"(?<![\w./])([A-Z]\w*)[.$][\w$]+:(\d+)")
 PROPERTY = re.compile(r"\$\{[^}]*\}")
 
 
@@ -69,21 +70,30 @@ def read_targets() -> list[Target]:
     ]
 
 
+def list_error_locations(line: str) -> list[str]:
+    """Returns the source lines that an error of javac or Surefire names, and the files of the classes that it mentions."""
+    classes = QUALIFIED_CLASS.findall(line) + MISSING_CLASS.findall(line)
+    test_frames = [f"{name}.java:{number}" for name, number in TEST_FRAME.findall(line)]
+    return list_file_locations(line) + test_frames + [name.replace(".", "/") + ".java" for name in classes]
+
+
 def build_targets(names: list[str], arguments: list[str]) -> int:
     maven = "./mvnw" if os.access("mvnw", os.X_OK) else "mvn"
     selection = ["--projects", ",".join(names), "--also-make"] if len(names) < len(read_modules()) else []
     command = [maven, "--batch-mode", *selection, *arguments, "verify"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, encoding="utf-8", errors="replace") as process:
-        has_inactive_module = False
-        for line in process.stdout or []:
-            sys.stdout.write(line)
-            sys.stdout.flush()
-            has_inactive_module |= "Could not find the selected project in the reactor" in line
-            if failure := FAILED_PROJECT.search(line):
-                for name in find_modules(failure[1]):
-                    report_failed_target(name)
+    has_inactive_module = False
+
+    def scan_line(line: str) -> list[str]:
+        nonlocal has_inactive_module
+        has_inactive_module |= "Could not find the selected project in the reactor" in line
+        if failure := FAILED_PROJECT.search(line):
+            for name in find_modules(failure[1]):
+                report_failed_target(name)
+        return list_error_locations(line) if "[ERROR]" in line else []
+
+    status = run_tool(command, ".", scan_line)
     # Maven refuses the name of a module that belongs to an inactive profile. The whole reactor is built instead.
-    return build_targets(list(read_modules()), arguments) if has_inactive_module and selection else process.returncode
+    return build_targets(list(read_modules()), arguments) if has_inactive_module and selection else status
 
 
 if __name__ == "__main__":

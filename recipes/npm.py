@@ -4,11 +4,13 @@
 import functools
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
-from recipe import Target, list_own_paths, report_failed_target, run_recipe
+from recipe import Target, list_file_locations, list_own_paths, report_failed_target, run_recipe, run_tool
 
+COLOR_CODE = re.compile(r"\x1b\[[\d;]*m")
 DEPENDENCY_FIELDS = ("dependencies", "devDependencies", "peerDependencies", "optionalDependencies")
 
 
@@ -46,12 +48,19 @@ def list_build_order(names: list[str]) -> list[str]:
     return order
 
 
+def list_error_locations(workspace: str, line: str) -> list[str]:
+    """Tools name files relative to the workspace in which they run."""
+    locations = [] if "warning" in line.lower() else list_file_locations(COLOR_CODE.sub("", line))
+    return [os.path.normpath(Path(workspace, location)) for location in locations if "node_modules" not in location]
+
+
 def build_targets(names: list[str], arguments: list[str]) -> int:
     if status := subprocess.call(["npm", "ci", "--no-audit", "--no-fund", *arguments]):
         return status
     for script, workspaces in (("build", list_build_order(names)), ("test", names)):
         for name in workspaces:
-            if status := subprocess.call(["npm", "run", script, "--if-present", *arguments], cwd=name):
+            scan_line = functools.partial(list_error_locations, name)
+            if status := run_tool(["npm", "run", script, "--if-present", *arguments], name, scan_line):
                 report_failed_target(name)
                 return status
     return 0

@@ -2,10 +2,19 @@
 
 import json
 import os
+import re
+import select
+import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
+
+# Matches a.c:12, A.java:[12,3] and a.ts(12,3).
+FILE_AND_LINE = re.compile(r"(?<![\w./@+-])([\w./@+-]+\.[A-Za-z]\w*)(?::\[?|\()(\d+)")
+MAX_SCANNED_LINE_LENGTH = 2000
+MAX_LOCATION_COUNT = 200
+POLL_INTERVAL_S = 0.1
 
 
 @dataclass(frozen=True)
@@ -28,6 +37,42 @@ def list_own_paths(directory: Path, project_directories: set[Path]) -> list[str]
 def report_failed_target(name: str) -> None:
     with open(os.environ["MERGEQ_FAILED_TARGETS_FILE"], "a", encoding="utf-8") as file:
         print(name, file=file)
+
+
+def list_file_locations(line: str) -> list[str]:
+    """Returns each PATH:LINE that a line of a compiler's or a test's output names."""
+    return [f"{path}:{number}" for path, number in FILE_AND_LINE.findall(line)]
+
+
+def copy_output(process: subprocess.Popen) -> Iterator[str]:
+    """Copies the output of `process` until it exits, and yields the lines. A server that it started may keep the pipe open."""
+    partial_line = b""
+    has_exited = False
+    while not has_exited:
+        # After the exit, one more read empties the pipe.
+        has_exited = process.poll() is not None
+        if select.select([process.stdout], [], [], POLL_INTERVAL_S)[0]:
+            if not (chunk := os.read(process.stdout.fileno(), 1 << 20)):
+                break
+            sys.stdout.buffer.write(chunk)
+            sys.stdout.flush()
+            *lines, partial_line = (line[:MAX_SCANNED_LINE_LENGTH] for line in (partial_line + chunk).split(b"\n"))
+            yield from (line.decode(errors="replace") for line in lines)
+    yield partial_line.decode(errors="replace")
+
+
+def run_tool(command: list[str], directory: str, scan_line: Callable[[str], Iterable[str]]) -> int:
+    """Runs `command` and copies its output. If it fails, reports the locations that `scan_line` found in that output."""
+    locations: dict[str, None] = {}
+    with subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        for line in copy_output(process):
+            for location in scan_line(line):
+                if len(locations) < MAX_LOCATION_COUNT:
+                    locations[location] = None
+    if process.returncode:
+        with open(os.environ.get("MERGEQ_ERROR_LOCATIONS_FILE", os.devnull), "a", encoding="utf-8") as file:
+            file.writelines(f"{location}\n" for location in locations)
+    return process.returncode
 
 
 def run_recipe(read_targets: Callable[[], list[Target]], build_targets: Callable[[list[str], list[str]], int]) -> None:

@@ -14,9 +14,15 @@ else
 fi
 # In a check of the mainline, a cached pass would hide a test that its environment has broken.
 [ -n "${MERGEQ_CHANGE_ID-unset}" ] || set -- "$@" --nocache_test_results
-status=0
-bazel test "$@" --keep_going --test_output=errors --skip_incompatible_explicit_targets \
-    --build_event_json_file="$directory/events" --target_pattern_file="$directory/selected" || status=$?
+echo 0 >"$directory/status"
+{
+    bazel test "$@" --keep_going --test_output=errors --skip_incompatible_explicit_targets \
+        --build_event_json_file="$directory/events" --target_pattern_file="$directory/selected" 2>&1 || echo $? >"$directory/status"
+} | tee "$directory/output"
+status=$(cat "$directory/status")
+# Compilers and tests name their errors' locations as PATH:LINE.
+grep -avi warning "$directory/output" | grep -aoE '[[:alnum:]_./@+-]+\.[[:alpha:]][[:alnum:]]*:[0-9]+' |
+    awk '!seen[$0]++' >>"${MERGEQ_ERROR_LOCATIONS_FILE:-/dev/null}" || true
 case $status in
     # Status 4 means that the targets were built and none of them is a test.
     0 | 4) status=0 ;;

@@ -69,11 +69,14 @@ class RecipesIT {
     void npmWorkspacesAreTargets() throws Exception {
         assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
         writePackage(".", "'name':'root','workspaces':['packages/*']");
-        writePackage("packages/lib", "'name':'@example/lib','scripts':{'build':'touch built'}");
+        writePackage("packages/lib", "'name':'@example/lib','scripts':{'build':'touch built; while test -e built; do sleep 1; done &'}");
         writePackage(
                 "packages/app",
                 "'name':'app','devDependencies':{'@example/lib':'*'},'scripts':{'test':'test -e ../../node_modules/@example/lib/built'}");
-        writePackage("packages/broken", "'name':'broken','scripts':{'test':'false'}");
+        writePackage("packages/broken", "'name':'broken','scripts':{'test':'node test.js'}");
+        writeFile(
+                "packages/broken/test.js",
+                "console.log('src/a.ts(7,1): error', '\\nsrc/b.ts:1:1 warning');\nthrow new Error();\n");
         assertThat(runShell("npm install --package-lock-only")).isZero();
 
         assertThat(readTargets("npm"))
@@ -84,6 +87,8 @@ class RecipesIT {
         assertBuildStatus("npm", "packages/app", 0);
         assertBuildStatus("npm", "*", 1);
         assertThat(outputDirectory.resolve("failed-targets")).hasContent("packages/broken");
+        assertThat(Files.readAllLines(outputDirectory.resolve("error-locations")))
+                .containsExactly("packages/broken/src/a.ts:7", directory.toRealPath() + "/packages/broken/test.js:2");
     }
 
     private List<Target> readTargets(String recipe) throws Exception {
@@ -111,6 +116,7 @@ class RecipesIT {
                 .putAll(Map.of(
                         "MERGEQ_TARGETS_FILE", outputDirectory + "/targets",
                         "MERGEQ_FAILED_TARGETS_FILE", outputDirectory + "/failed-targets",
+                        "MERGEQ_ERROR_LOCATIONS_FILE", outputDirectory + "/error-locations",
                         "npm_config_cache", outputDirectory + "/npm",
                         "npm_config_offline", "true",
                         "npm_config_update_notifier", "false"));

@@ -11,13 +11,21 @@ final class BuildEnvironment {
     /** Returns the variables that describe the build of {@code request}, whose tree is that of {@code commit}. */
     static Map<String, String> createVariables(BuildRequest request, String commit, Workspace workspace) {
         return Map.of(
-                "CI", "true",
-                "MERGEQ_BUILD_ID", request.id().toString(),
+                "CI",
+                "true",
+                "MERGEQ_BUILD_ID",
+                request.id().toString(),
                 "MERGEQ_CHANGE_ID",
-                        request.changes().isEmpty() ? "" : request.head().id().value(),
-                "MERGEQ_COMMIT", commit,
-                "MERGEQ_MAINLINE_COMMIT", Objects.requireNonNull(request.mainlineCommit()),
-                "MERGEQ_TARGETS_FILE", workspace.getTargetsFile().toString(),
-                "MERGEQ_FAILED_TARGETS_FILE", workspace.getFailedTargetsFile().toString());
+                request.changes().isEmpty() ? "" : request.head().id().value(),
+                "MERGEQ_COMMIT",
+                commit,
+                "MERGEQ_MAINLINE_COMMIT",
+                Objects.requireNonNull(request.mainlineCommit()),
+                "MERGEQ_TARGETS_FILE",
+                workspace.getTargetsFile().toString(),
+                "MERGEQ_FAILED_TARGETS_FILE",
+                workspace.getFailedTargetsFile().toString(),
+                "MERGEQ_ERROR_LOCATIONS_FILE",
+                workspace.getErrorLocationsFile().toString());
     }
 }

@@ -11,6 +11,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
@@ -136,6 +137,11 @@ final class BuildRunner {
             BuildReport report = toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
             if (report.result() == BuildResult.PASSED) {
                 workspace.retainCache(origins);
+            } else if (report.result() == BuildResult.FAILED) {
+                // The mirror's own runner would take an error message that quotes a path for damage.
+                Git git = new Git(mirror.getDirectory());
+                return report.withHints(
+                        HintFinder.findHints(git, request, applied.commits(), workspace.readErrorLocations()));
             }
             return report;
         } catch (GitException e) {

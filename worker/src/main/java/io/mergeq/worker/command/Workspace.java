@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** The directory, cache, sandbox and process marker that one build at a time uses. */
 final class Workspace {
-    private static final int MAX_FAILED_TARGETS_BYTES = 64 << 10;
+    private static final int MAX_REPORT_FILE_BYTES = 64 << 10;
 
     private final Path directory;
     private final ProcessMarker marker;
@@ -87,6 +87,10 @@ final class Workspace {
         return getBuildDirectory().resolve("failed-targets");
     }
 
+    Path getErrorLocationsFile() {
+        return getBuildDirectory().resolve("error-locations");
+    }
+
     /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
     void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
         layer = caches.startLayer(index, origins);
@@ -118,15 +122,32 @@ final class Workspace {
         Files.writeString(getScriptFile(), ShellScript.createScript(command));
         Files.write(getTargetsFile(), targets);
         Files.createFile(getFailedTargetsFile());
+        Files.createFile(getErrorLocationsFile());
     }
 
-    /** Returns the distinct lines that lie completely within the first 64 KiB of the failed-targets file. */
     List<String> readFailedTargets() throws IOException {
-        if (!Files.isRegularFile(getFailedTargetsFile(), LinkOption.NOFOLLOW_LINKS)) {
+        return readLines(getFailedTargetsFile());
+    }
+
+    /** An unreadable file counts as empty, because hints must not change a build's result. */
+    List<ErrorLocation> readErrorLocations() {
+        try {
+            return readLines(getErrorLocationsFile()).stream()
+                    .map(line -> ErrorLocation.parseLocation(line, getCheckoutDirectory()))
+                    .toList();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Workspace.class).warn("Ignoring the error locations of a build: {}", e.toString());
             return List.of();
         }
-        try (InputStream stream = Files.newInputStream(getFailedTargetsFile())) {
-            String text = new String(stream.readNBytes(MAX_FAILED_TARGETS_BYTES), UTF_8).replace("\uFEFF", "");
+    }
+
+    /** Returns the distinct lines that lie completely within the first 64 KiB of {@code file}. */
+    private List<String> readLines(Path file) throws IOException {
+        if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            return List.of();
+        }
+        try (InputStream stream = Files.newInputStream(file)) {
+            String text = new String(stream.readNBytes(MAX_REPORT_FILE_BYTES), UTF_8).replace("\uFEFF", "");
             String completeLines = stream.read() < 0 ? text : text.substring(0, text.lastIndexOf('\n') + 1);
             return completeLines
                     .lines()

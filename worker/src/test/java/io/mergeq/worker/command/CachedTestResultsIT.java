@@ -9,6 +9,7 @@ import io.mergeq.config.SandboxConfig;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -79,6 +80,21 @@ class CachedTestResultsIT {
             assertThat(runBuild(fixture, BuildKind.MAINLINE_CHECK, BuildResult.FAILED, mainline)
                             .failedTargets())
                     .containsExactly("//:broken", "//:failing", "//:unresolved");
+        }
+    }
+
+    @Test
+    void bazelRecipeReportsTheErrorLocations() throws Exception {
+        String prefix = createBazelWorkspace("script(name = 'broken', script = 'echo a/x.c:1:5: error >&2; false')");
+        String mainline =
+                remote.pushToMainline(Map.of("build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
+        GitChange cause = remote.createBranch("cause", Map.of("a/x.c", "text"));
+        GitChange head = remote.createBranch("head", Map.of("a/y.c", "text"));
+
+        try (ExecutorFixture fixture = createFixture(prefix + "echo '*' >\"$MERGEQ_TARGETS_FILE\"\n. ./build.sh")) {
+            assertThat(runBuild(fixture, BuildKind.SPECULATIVE, BuildResult.FAILED, mainline, cause, head)
+                            .hintedChanges())
+                    .containsExactly(new ChangeId("cause"));
         }
     }
 
