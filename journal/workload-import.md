@@ -43,3 +43,24 @@ A request of 40 with stacks of up to 8 gives 39.9 to 44.5 on all six.
 ## The built-in package graph
 The graph is fixed, and its seed decides how wide the popular packages are. Over eight seeds, `layered` had 6.6 to 7.9 targets per
 change and 12.1 to 13.7 overlapping changes among the previous 400. The reference generator has 7.7 and 12.6. Seed 1 has 7.4 and 12.5.
+
+## Real target graphs
+Directories hide the nesting that makes real queues hard, so the import can read the graph of a targets file or command.
+
+- One graph per commit would need a checkout and a run of the command for each of 6,000 commits. It was not built. The import uses the
+  checked-out graph, and ignores paths that have neither an owner nor a file any more. Treated as the queue treats an unowned path, every
+  commit in a module that has since moved would affect all targets.
+- One real repository cannot supply 1,200 changes an hour with 13 dependencies each: a change in trino affects 74 of its 111 modules on
+  average. Splitting modules, as for directories, would discard the graph. The import instead gives consecutive parts of the history to independent
+  copies, which keeps the closures and the related commits. A request of 13.5 needs 31 to 41 copies, and gives 13.0 to 14.0 over 25 seeds.
+
+| Repository | Modules | Targets per change | Defects | Conflicts | Prerequisites | Flakes | One-build reference, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| trinodb/trino f7cd6c16f99 | 111 | 74 | 6.3% | 0.76% | 0.86% | 3.5% | 44.1 |
+| apache/shardingsphere 5bd414449bc | 448 | 129 | 7.1% | 0.82% | 1.03% | 4.4% | 43.1 |
+| babel/babel ee1ab716b9 | 160 | 132 | 8.0% | 0.61% | 0.68% | 5.1% | 43.1 |
+| jestjs/jest fcf9f06f8c (4.4 hours) | 70 | 49 | 5.7% | 0.41% | 0.54% | 2.9% | 42.7 |
+| `mixed` | 800 to 3,250 | 11 | 3.1% | 1.00% | 0.82% | 1.3% | 40.9 |
+
+The imports are means of 5 seeds with `--load mixed --changes-per-hour 1200 --hours 5 --mean-dependencies 13.5`, excluding
+`^\.|^docs/|^website/|\.md$`. `mixed` scales defects and flakes with the number of targets, so the imports fail two to four times as often as it does.

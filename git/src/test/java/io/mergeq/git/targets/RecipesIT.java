@@ -69,7 +69,9 @@ class RecipesIT {
     void npmWorkspacesAreTargets() throws Exception {
         assumeTrue(runShell("command -v npm") == 0, "npm is not on PATH");
         writePackage(".", "'name':'root','workspaces':['packages/*']");
-        writePackage("packages/lib", "'name':'@example/lib','scripts':{'build':'touch built; while test -e built; do sleep 1; done &'}");
+        writePackage(
+                "packages/lib",
+                "'name':'@example/lib','scripts':{'build':'touch built; while test -e built; do sleep 1; done &'}");
         writePackage(
                 "packages/app",
                 "'name':'app','devDependencies':{'@example/lib':'*'},'scripts':{'test':'test -e ../../node_modules/@example/lib/built'}");
