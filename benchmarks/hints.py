@@ -2,7 +2,7 @@
 """Measures how often the hints of the first failed Maven build name a planted compile error, on a local cluster.
 
 Each trial submits 12 changes while landing is paused. Two of them conflict, or one conflicts with the mainline. Each of the
-others edits one of 8 files, which include the two of the conflict. The exit status is 1 if the first hint is a planted
+others adds a member to one of 8 files, which include the two of the conflict, and some of those use the same names. The exit status is 1 if the first hint is a planted
 change in less than 80% of the trials.
 """
 
@@ -46,6 +46,14 @@ CONFLICTS = {
     "abstract method": Conflict("public interface Part {}", "public interface Part { void run(); }", "class My implements Api.Part {}"),
     "changed constructor": Conflict("public Api() {}", "public Api(int n) {}", "Object api = new Api();"),
 }
+OTHER_MEMBERS = (
+    "int field#;",
+    "Object name# = Api.class.getName();",
+    "int count#(java.util.List<String> list) { return list.size(); }",
+    "static class Helper# implements Runnable { public void run() {} }",
+    "long twice#(long value) { return 2 * value; }",
+    "boolean isEmpty#(String text) { return text.isEmpty(); }",
+)
 ORDERS = ("declaration first", "use first", "use landed")
 TRIALS = [(name, order) for order in ORDERS for name in CONFLICTS]
 
@@ -91,7 +99,7 @@ def create_remote(remote: Path) -> None:
 def push_branches(remote: Path, trial_index: int, rng: random.Random) -> tuple[list[str], set[str]]:
     """Returns the branches in order of submission, and the planted ones. The error needs the 10th or a later one."""
     name, order = TRIALS[trial_index]
-    edits = [(rng.randrange(FILE_COUNT), {line: f"int field{line};"}) for line in range(CHANGE_COUNT)]
+    edits = [(rng.randrange(FILE_COUNT), {line: rng.choice(OTHER_MEMBERS).replace("#", str(line))}) for line in range(CHANGE_COUNT)]
     declaration, use = (0, {CHANGE_COUNT: CONFLICTS[name].new}), (1, {CHANGE_COUNT: CONFLICTS[name].use})
     planted_edits = {"declaration first": [use, declaration], "use first": [declaration, use], "use landed": [declaration]}[order]
     planted = dict(zip((rng.randrange(9, CHANGE_COUNT), rng.randrange(9)), planted_edits))
@@ -115,7 +123,7 @@ def find_first_hints(launcher: str, client_config: Path, branches: list[str]) ->
 
     for branch in branches:
         run_command(launcher, "submit", "--config", client_config, "--ref", branch, "--id", branch)
-    wait_until(read_failures, 1)
+    wait_until(read_failures, 5)
     for branch in reversed(branches):
         run_command(launcher, "cancel", branch, "--config", client_config)
     return min(failures, key=lambda build: build["finished_at_ms"]).get("hinted_changes", [])
@@ -125,8 +133,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--slots", type=int, default=4)
+    parser.add_argument("--program", help="the program 'mergeq' to measure; by default that of this checkout")
     options = parser.parse_args()
-    launcher = run_command("env", "MERGEQ_PRINT_LAUNCHER=1", MERGEQ).strip()
+    launcher = options.program or run_command("env", "MERGEQ_PRINT_LAUNCHER=1", MERGEQ).strip()
     rng = random.Random(options.seed)
     first_count = complete_count = 0
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:

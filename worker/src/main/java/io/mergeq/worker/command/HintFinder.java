@@ -1,5 +1,6 @@
 package io.mergeq.worker.command;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.mergeq.core.ledger.BuildRequest;
@@ -9,25 +10,36 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.ModifiedPaths;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ranks the changes of one failed build by the evidence that its errors give against them. The strongest is having
- * written a named line. Next is having modified a file that is named without a line, as a declaration that an error
- * refers to is. The weakest is having modified other lines of a named file. Changes that modified one file share its score.
+ * written a named line. Weaker kinds add up: having edited a line with an identifier of a named line, having modified a
+ * file that is named without a line, and having modified other lines of a named file. The first two of those find the
+ * declaration that an error refers to. The changes that one piece of evidence applies to share its score.
  */
 final class HintFinder {
     private static final int MAX_LOCATION_COUNT = 200;
     private static final int MAX_BLAME_COUNT = 16;
     private static final Duration GIT_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final double LINE_SCORE = 1;
+    /** Short words, and words that many changes edit, are mostly keywords. */
+    private static final Pattern IDENTIFIER = Pattern.compile("\\b[A-Za-z_]\\w{3,99}\\b");
+
+    private static final int MAX_IDENTIFIER_EDITOR_COUNT = 3;
+    private static final int MAX_IDENTIFIER_COUNT = 8;
+
+    private static final double LINE_SCORE = 100;
+    private static final double IDENTIFIER_SCORE = 0.5;
     private static final double FILE_SCORE = 0.5;
     private static final double OTHER_LINE_SCORE = 0.05;
 
@@ -35,6 +47,7 @@ final class HintFinder {
     private final String mainlineCommit;
     private final List<String> commits;
     private final Map<Integer, Double> scoresByIndex = new HashMap<>();
+    private final Set<String> identifiers = new LinkedHashSet<>();
     private int blameCount;
 
     private HintFinder(Git git, String mainlineCommit, List<String> commits) {
@@ -50,7 +63,7 @@ final class HintFinder {
      */
     static List<ChangeId> findHints(
             Git git, BuildRequest request, List<String> commits, List<ErrorLocation> locations) {
-        if (locations.isEmpty()) {
+        if (locations.isEmpty() || commits.isEmpty()) {
             return List.of();
         }
         HintFinder finder = new HintFinder(git, Objects.requireNonNull(request.mainlineCommit()), commits);
@@ -76,28 +89,39 @@ final class HintFinder {
                 indexesByPath.put(path, index);
             }
         }
+        List<ErrorLocation> unmodifiedLocations = new ArrayList<>();
         for (ErrorLocation location : locations) {
             List<String> paths = location.findMatches(indexesByPath.keySet());
-            int lineWriter = paths.size() == 1 ? findLineWriter(paths.get(0), location.lineNumber()) : -1;
+            int lineWriter = paths.size() == 1 ? analyzeLine(paths.get(0), location.lineNumber()) : -1;
             if (lineWriter >= 0) {
                 scoresByIndex.put(lineWriter, LINE_SCORE);
-                continue;
+            } else if (paths.isEmpty()) {
+                unmodifiedLocations.add(location);
+            } else {
+                List<Integer> indexes = paths.stream()
+                        .flatMap(path -> indexesByPath.get(path).stream())
+                        .distinct()
+                        .toList();
+                double score = location.lineNumber() == 0 ? FILE_SCORE : OTHER_LINE_SCORE;
+                indexes.forEach(index -> scoresByIndex.merge(index, score / indexes.size(), Math::max));
             }
-            List<Integer> indexes = paths.stream()
-                    .flatMap(path -> indexesByPath.get(path).stream())
-                    .distinct()
-                    .toList();
-            double score = location.lineNumber() == 0 ? FILE_SCORE : OTHER_LINE_SCORE;
-            indexes.forEach(index -> scoresByIndex.merge(index, score / indexes.size(), Math::max));
+        }
+        for (ErrorLocation location : unmodifiedLocations) {
+            analyzeLine(location.path(), location.lineNumber());
+        }
+        for (String identifier : Iterables.limit(identifiers, MAX_IDENTIFIER_COUNT)) {
+            scoreEditors(identifier);
         }
     }
 
-    /** Returns the index of the change that last wrote the line, or -1 if that is unknown or the mainline has the line. */
-    private int findLineWriter(String path, int lineNumber) throws GitException {
-        if (lineNumber == 0 || ++blameCount > MAX_BLAME_COUNT) {
+    /**
+     * Collects the identifiers of a line. Returns the index of the change that last wrote it, or -1 if that is unknown or
+     * the mainline has the line.
+     */
+    private int analyzeLine(String path, int lineNumber) throws GitException {
+        if (lineNumber == 0 || path.indexOf('\0') >= 0 || ++blameCount > MAX_BLAME_COUNT) {
             return -1;
         }
-        String range = mainlineCommit + ".." + commits.get(commits.size() - 1);
         GitResult blame = git.runUnchecked(
                 "",
                 List.of(
@@ -105,9 +129,35 @@ final class HintFinder {
                         "--porcelain",
                         "--no-textconv",
                         "-L" + lineNumber + "," + lineNumber,
-                        range,
+                        getRange(),
                         "--",
                         path));
-        return blame.exitStatus() == 0 ? commits.indexOf(blame.getFirstLine().split(" ", 2)[0]) : -1;
+        if (blame.exitStatus() != 0) {
+            return -1;
+        }
+        IDENTIFIER
+                .matcher(blame.output().substring(blame.output().indexOf("\n\t") + 1))
+                .results()
+                .limit(MAX_IDENTIFIER_COUNT)
+                .forEach(match -> identifiers.add(match.group()));
+        return commits.indexOf(blame.getFirstLine().split(" ", 2)[0]);
+    }
+
+    /** Scores the changes that added or removed a line with {@code identifier}, except the writers of named lines. */
+    private void scoreEditors(String identifier) throws GitException {
+        String pattern = "(^|[^[:alnum:]_])" + identifier + "([^[:alnum:]_]|$)";
+        List<Integer> indexes = git.runCommand("log", "--no-textconv", "--format=%H", "-G" + pattern, getRange(), "--")
+                .output()
+                .lines()
+                .map(commits::indexOf)
+                .filter(index -> index >= 0 && scoresByIndex.getOrDefault(index, 0.0) < LINE_SCORE)
+                .toList();
+        if (indexes.size() <= MAX_IDENTIFIER_EDITOR_COUNT) {
+            indexes.forEach(index -> scoresByIndex.merge(index, IDENTIFIER_SCORE / indexes.size(), Double::sum));
+        }
+    }
+
+    private String getRange() {
+        return mainlineCommit + ".." + commits.get(commits.size() - 1);
     }
 }

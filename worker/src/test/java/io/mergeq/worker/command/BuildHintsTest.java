@@ -61,6 +61,20 @@ class BuildHintsTest {
     }
 
     @Test
+    void findsTheChangeThatEditedAnIdentifierOfALandedLine() throws IOException {
+        String mainline =
+                remote.pushToMainline(Map.of("api.h", "long get_size();\n", "main.c", "return get_size();\n"));
+        List<GitChange> changes =
+                new ArrayList<>(List.of(remote.createBranch("cause", Map.of("api.h", "void get_size();\n"))));
+        for (int index = 0; index < 4; index++) {
+            changes.add(remote.createBranch("other" + index, Map.of(index + ".c", "return get_sizes();\n")));
+        }
+
+        assertThat(findHints("printf 'a\\0b:1\\nmain.c:1' >\"$MERGEQ_ERROR_LOCATIONS_FILE\"; false", mainline, changes))
+                .containsExactly("cause");
+    }
+
+    @Test
     void mavenRecipeNamesBothChangesOfAConflictAmongTwelve() throws IOException {
         String client = "package p;\nclass Client {\n//1\n\n\n\n//2\n}\n";
         String mainline = remote.pushToMainline(Map.of(
