@@ -68,6 +68,10 @@ final class QueueTracker implements QueueObserver {
         return evaluator;
     }
 
+    HeadGraph getGraph() {
+        return graph;
+    }
+
     boolean hasPendingChanges() {
         return !queue.getPendingChanges().isEmpty();
     }

@@ -1,8 +1,11 @@
 package io.mergeq.planner.adaptive;
 
 import io.mergeq.planner.enumeration.OutcomeStream;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +23,14 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
 
     private final List<Head> suspects;
     private final List<Outcome> outcomes = new ArrayList<>();
+
+    /** The paths yielded so far, in descending probability. Here the mask holds the omitted suspects. */
+    private final List<Outcome> paths = new ArrayList<>(2);
+
+    private final PriorityQueue<Outcome> frontier =
+            new PriorityQueue<>(Comparator.comparingDouble(Outcome::probability).reversed());
+    private final LongOpenHashSet offeredMasks = new LongOpenHashSet(4);
+    private int expandedCount;
 
     /** For each suspect, the probability that it does not land although it is not the cause. */
     private final double[] otherRisks;
@@ -51,7 +62,6 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
             outcomes.add(new Outcome(unsoundMask, (double) Long.bitCount(equalSamples) / Long.bitCount(sampleMask)));
             remaining &= ~equalSamples;
         }
-        outcomes.sort((left, right) -> Double.compare(right.probability(), left.probability()));
     }
 
     static boolean isSuspect(Head dependency) {
@@ -64,18 +74,56 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
 
     /** Returns the score of the suspects' outcomes on the path that omits {@code excluded}, given in queue order. */
     double getScore(List<Head> excluded) {
-        double includedProbability = 1;
         long includedMask = 0;
         long failingMask = 0;
         for (int index = 0; index < otherRisks.length; index++) {
             Head suspect = suspects.get(index);
             if (!PathDistribution.isExcluded(excluded, suspect)) {
                 includedMask |= 1L << index;
-                includedProbability *= 1 - otherRisks[index];
             } else if (!PathDistribution.isExcluded(excluded, suspect.parent)) {
                 failingMask |= 1L << index;
             }
         }
+        return Math.log(computeProbability(includedMask, failingMask));
+    }
+
+    /** A path that no sample has is less likely than the same path with one omission fewer, so it is offered after that. */
+    @Override
+    public double getScore(int rank) {
+        if (offeredMasks.isEmpty()) {
+            outcomes.forEach(outcome -> offerPath(outcome.unsoundMask()));
+        }
+        while (paths.size() <= rank) {
+            if (expandedCount < paths.size()) {
+                long mask = paths.get(expandedCount++).unsoundMask();
+                for (int index = 0; index < otherRisks.length; index++) {
+                    offerPath(mask | 1L << index);
+                }
+            }
+            if (frontier.isEmpty()) {
+                return Double.NEGATIVE_INFINITY;
+            }
+            paths.add(frontier.remove());
+        }
+        return Math.log(paths.get(rank).probability());
+    }
+
+    @Override
+    public void forEachExcluded(int rank, Consumer<? super Head> consumer) {
+        for (long mask = hasRank(rank) ? paths.get(rank).unsoundMask() : 0; mask != 0; mask &= mask - 1) {
+            consumer.accept(suspects.get(Long.numberOfTrailingZeros(mask)));
+        }
+    }
+
+    private void offerPath(long omittedMask) {
+        if (offeredMasks.add(omittedMask)) {
+            long allMask = -1L >>> (Long.SIZE - otherRisks.length);
+            frontier.add(new Outcome(omittedMask, computeProbability(allMask & ~omittedMask, omittedMask)));
+        }
+    }
+
+    /** Returns the probability that the suspects in {@code includedMask} land, and those in {@code failingMask} do not. */
+    private double computeProbability(long includedMask, long failingMask) {
         double sum = 1e-9;
         for (Outcome outcome : outcomes) {
             if ((outcome.unsoundMask() & includedMask) == 0) {
@@ -86,18 +134,9 @@ final class SuspectOutcomes implements OutcomeStream<Head> {
                 sum += probability;
             }
         }
-        return Math.log(includedProbability * sum);
-    }
-
-    @Override
-    public double getScore(int rank) {
-        return rank < outcomes.size() ? Math.log(outcomes.get(rank).probability()) : Double.NEGATIVE_INFINITY;
-    }
-
-    @Override
-    public void forEachExcluded(int rank, Consumer<? super Head> consumer) {
-        for (long mask = outcomes.get(rank).unsoundMask(); mask != 0; mask &= mask - 1) {
-            consumer.accept(suspects.get(Long.numberOfTrailingZeros(mask)));
+        for (long mask = includedMask; mask != 0; mask &= mask - 1) {
+            sum *= 1 - otherRisks[Long.numberOfTrailingZeros(mask)];
         }
+        return sum;
     }
 }
