@@ -91,6 +91,14 @@ final class BuildWindow {
         return failureRates.getOrDefault(symptom, PRIOR_FAILURE_RATE);
     }
 
+    /**
+     * Returns whether defects usually have {@code symptom}, as failures without a target do where builds name none. A few wide
+     * defects then look like an outage, and only a failed check tells them apart.
+     */
+    boolean isSymptomOfDefects(Symptom symptom) {
+        return symptom == Symptom.NAMED_TARGET || getFailureRate(symptom) > 2 * getFailureRate(Symptom.NAMED_TARGET);
+    }
+
     void addBuild(Build build) {
         if (!isQuarantined(build.getSpec())) {
             samples.put(build.getId(), new Sample(build.getSpec()));

@@ -122,8 +122,12 @@ final class OutageMonitor implements Monitor {
         intervals = new ArrayList<>();
         nextScanAtMs = Long.MAX_VALUE;
         for (Symptom symptom : Symptom.values()) {
-            OutageScan scan =
-                    new OutageScan(symptom, window.getFailureRate(symptom), attribution.getShortIntervalMs(), nowMs);
+            OutageScan scan = new OutageScan(
+                    symptom,
+                    window.getFailureRate(symptom),
+                    window.isSymptomOfDefects(symptom),
+                    attribution.getShortIntervalMs(),
+                    nowMs);
             intervals.addAll(scan.findIntervals(window.getSamples()));
             nextScanAtMs = Math.min(nextScanAtMs, scan.getNextSurvivalAtMs());
         }

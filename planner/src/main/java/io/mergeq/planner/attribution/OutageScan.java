@@ -44,14 +44,16 @@ final class OutageScan {
 
     private final Symptom symptom;
     private final double failureRate;
+    private final boolean needsFailedCheck;
     private final long minSurvivalMs;
     private final long nowMs;
     private final List<FailureInterval> intervals = new ArrayList<>();
     private long nextSurvivalAtMs = Long.MAX_VALUE;
 
-    OutageScan(Symptom symptom, double failureRate, long minSurvivalMs, long nowMs) {
+    OutageScan(Symptom symptom, double failureRate, boolean needsFailedCheck, long minSurvivalMs, long nowMs) {
         this.symptom = symptom;
         this.failureRate = Math.min(OUTAGE_FAILURE_RATE, Math.max(MIN_FAILURE_RATE, failureRate));
+        this.needsFailedCheck = needsFailedCheck;
         this.minSurvivalMs = minSurvivalMs;
         this.nowMs = nowMs;
     }
@@ -144,9 +146,8 @@ final class OutageScan {
                     && !(peakScore >= THRESHOLD && isTotal() && trailingPassCount >= PASSES_AFTER_TOTAL_OUTAGE);
         }
 
-        /** A batch of defective changes also names many targets, so that symptom needs a failed check as well. */
         void finish() {
-            if (peakScore < THRESHOLD || (symptom == Symptom.NAMED_TARGET && failedCheckCount == 0)) {
+            if (peakScore < THRESHOLD || (needsFailedCheck && failedCheckCount == 0)) {
                 return;
             }
             boolean isOpen = trailingPassCount == 0;

@@ -94,6 +94,22 @@ class OutageRecognitionTest {
         assertThat(farm.listEvents(LogEvent.FailuresDiscarded.class)).isEmpty();
     }
 
+    @Test
+    void manyDefectsAreNoOutageWhereBuildsNeverNameATarget() {
+        farm.setModel(run -> run.tree().stream().anyMatch(id -> id.startsWith("defective"))
+                ? new VirtualFarm.Result(NO_TARGET, Duration.ofMinutes(8))
+                : PASS);
+        for (int index = 0; index < 12; index++) {
+            farm.submitChange("defectiveEarlier" + index, "earlier" + index);
+            submitForMinutes(10);
+        }
+        farm.submitChanges("defective", 40, 40);
+        farm.runMinutes(90);
+
+        assertThat(farm.listChanges(FinalState.FAILED)).hasSize(52);
+        assertThat(farm.listEvents(LogEvent.OutageBegan.class)).isEmpty();
+    }
+
     private void submitForMinutes(int minuteCount) {
         for (int index = 0; index < minuteCount * CHANGES_PER_MINUTE; index++) {
             farm.submitChange("c" + changeCount, "own" + changeCount++);
