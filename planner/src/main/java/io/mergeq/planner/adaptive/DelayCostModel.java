@@ -26,7 +26,7 @@ final class DelayCostModel {
     private static final double GRID_START = 0.6;
     private static final double GRID_STEP = 0.27;
 
-    private static final double URGENT_RATE = 1000;
+    private static final double URGENT_RATE = 10_000;
     private static final double TYPICAL_DEPENDENT_COUNT = 10;
 
     /** The tail starts no later than at this quantile of the recent latencies. */

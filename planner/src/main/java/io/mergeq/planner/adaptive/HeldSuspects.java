@@ -4,7 +4,6 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.planner.inference.RetainedEvidence;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner remembers of the undecided changes that were held. */
@@ -21,10 +20,6 @@ final class HeldSuspects {
     @Nullable
     Entry findEntry(ChangeId id) {
         return entries.get(id);
-    }
-
-    Stream<ChangeId> streamChanges() {
-        return entries.keySet().stream();
     }
 
     void removeChange(ChangeId id) {

@@ -3,6 +3,8 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.planner.PlannerParameters;
 import java.util.Arrays;
@@ -10,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides when a suspect is held. A hold discards the suspect's builds and its index in the queue, so it waits until the suspect
- * keeps a passed change from landing, and that change is late.
+ * keeps a passed change from landing, and that change is late. An intermittent defect is held sooner, because its
+ * verdict takes many builds, and meanwhile it fails those of its dependents.
  */
 final class HoldRule {
     /** After this many holds a change keeps its index, so that it reaches a verdict. */
@@ -29,6 +32,10 @@ final class HoldRule {
         }
         PlannerParameters parameters = context.parameters();
         double scaleMs = context.costs().getTimeScaleMs();
+        if (head.belief.getIntermittentProbability() > parameters.intermittentHoldProbability()
+                && nowMs - head.queuedAtMs > parameters.intermittentHoldAge() * scaleMs) {
+            return true;
+        }
         double maxQueuedAtMs = nowMs - parameters.blockingHoldAge() * scaleMs;
         return head.belief.getAttributedRisk() > parameters.holdProbability()
                 && head.queuedAtMs < maxQueuedAtMs
@@ -42,23 +49,31 @@ final class HoldRule {
      * then held too instead of failed, and returns behind that change.
      */
     static boolean mayLackHeldPrerequisite(Head head, PlanningContext context) {
-        if (head.urgent
-                || head.holdCount >= 2 * MAX_HOLD_COUNT
-                || head.belief.getPrerequisiteProbability() < MIN_PREREQUISITE_PROBABILITY) {
+        QueueView queue = context.queue();
+        if (head.urgent || head.holdCount >= 2 * MAX_HOLD_COUNT || queue.getRulesVersion() < RulesVersion.V3) {
             return false;
         }
-        QueueView queue = context.queue();
+        ChangeSpec spec = head.change.getSpec();
         String target = head.belief.findSuspectedTarget();
-        Stream<PendingChange> suspects =
-                context.heldSuspects().streamChanges().flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)));
-        return suspects.anyMatch(suspect -> suspect != head.change
-                && suspect.getAcceptedAtMs() <= head.acceptedAtMs
-                && !head.change.dependsOn(suspect)
-                && (target == null
-                        ? !suspect.getSpec()
-                                .getSharedTargets(head.change.getSpec())
-                                .isEmpty()
-                        : suspect.getSpec().affectsTarget(target)));
+        Stream<PendingChange> heldChanges = queue.getMainline().getHeldChanges().stream()
+                .filter(held ->
+                        (held.getHoldReason() == HoldReason.SUSPECTED || held.getHoldReason() == HoldReason.PARENT_HELD)
+                                && held.getAcceptedAtMs() <= head.acceptedAtMs);
+        Stream<PendingChange> releasedChanges = head.change.getDependents().stream()
+                .filter(dependent -> dependent.getAcceptedAtMs() < head.acceptedAtMs);
+        // A rebuilt planner has no belief about a change outside the head's dependencies, so a pass with it counts too.
+        return Stream.concat(heldChanges, releasedChanges)
+                .filter(other -> target == null
+                        ? !other.getSpec().getSharedTargets(spec).isEmpty()
+                        : other.getSpec().affectsTarget(target))
+                .anyMatch(other -> head.belief.getPrerequisiteProbability() >= MIN_PREREQUISITE_PROBABILITY
+                        || hasPassedWith(head, other, queue));
+    }
+
+    private static boolean hasPassedWith(Head head, PendingChange other, QueueView queue) {
+        return head.change.getConclusiveBuilds().stream()
+                .anyMatch(build -> build.getRecord().result() == BuildResult.PASSED
+                        && build.getSpec().assumesLanded().listIds(queue).contains(other.getId()));
     }
 
     /** Returns whether a build of {@code head} has passed that omits all of its unresolved dependencies. */

@@ -9,7 +9,6 @@ import io.mergeq.planner.prior.FailurePriors;
 record PlanningContext(
         QueueView queue,
         HeadGraph graph,
-        HeldSuspects heldSuspects,
         DelayCostModel costs,
         FailurePriors priors,
         DurationPrior durations,

@@ -59,9 +59,7 @@ final class QueueTracker implements QueueObserver {
         this.window = new PlanningWindow(queue, graph, model);
         DelayCostModel costs = new DelayCostModel(queue, durations, latencies, parameters);
         this.evaluator = new HeadEvaluator(
-                new PlanningContext(queue, graph, heldSuspects, costs, priors, durations, parameters),
-                model,
-                cancellingBuilds::size);
+                new PlanningContext(queue, graph, costs, priors, durations, parameters), model, cancellingBuilds::size);
     }
 
     HeadEvaluator getEvaluator() {

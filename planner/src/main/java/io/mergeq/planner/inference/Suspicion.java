@@ -73,7 +73,11 @@ final class Suspicion {
             conflictRisk += cause.kind == Cause.Kind.CONFLICT ? risk : 0;
             intermittentRisk += cause.kind == Cause.Kind.INTERMITTENT ? risk : 0;
             prerequisiteProbability += cause.kind == Cause.Kind.PREREQUISITE ? excess : 0;
-            samples |= cause.samples == 0 ? 0 : Samples.drawShare(cause.samples, cause.getHarmProbability(), random);
+            // No path may land both changes of a real conflict, so its samples are kept while the partner is likely to
+            // land.
+            samples |= cause.samples == 0 || (cause.kind == Cause.Kind.CONFLICT && cause.getHarmProbability() > 0.5)
+                    ? cause.samples
+                    : Samples.drawShare(cause.samples, cause.getHarmProbability(), random);
             if (excess > likeliestCauseProbability) {
                 likeliestCauseProbability = excess;
                 explainedFailures = cause.failureMask;

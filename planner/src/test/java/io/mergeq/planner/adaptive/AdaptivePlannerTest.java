@@ -16,6 +16,8 @@ import io.mergeq.planner.Policy;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdaptivePlannerTest {
     @Test
@@ -111,20 +113,37 @@ class AdaptivePlannerTest {
                 .isLessThan(0.1);
     }
 
-    @Test
-    void doesNotFailAChangeWhosePrerequisiteIsHeld() {
+    /** The suspect is the prerequisite itself or its stack parent. */
+    @ParameterizedTest
+    @CsvSource({
+        "prerequisite, false, false", "prerequisite, true, false", "prerequisite, true, true",
+        "parent, false, false", "parent, true, false", "parent, true, true"
+    })
+    void doesNotFailAChangeWhosePrerequisiteIsHeld(String suspect, boolean replacesPlanner, boolean isReleased) {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
         queue.makeBusy();
         queue.submitChange("slow", "t");
-        queue.submitChange("prerequisite", "t", "u");
+        queue.submitChange("parent", "t");
+        queue.submitStackedChange("prerequisite", "parent", "t", "u");
+        queue.advanceTime(1);
         queue.submitChange("head", "u");
         queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
-        queue.applyCommand(new Command.HoldSuspect(new ChangeId("prerequisite")));
+        queue.applyCommand(new Command.HoldSuspect(new ChangeId(suspect)));
+        if (isReleased) {
+            List.of("slow", "parent").forEach(queue::passPlannedBuilds);
+        }
+        if (replacesPlanner) {
+            queue.replacePlanner();
+        }
 
-        queue.finishPlannedBuilds("head", build -> queue.finishBuild(build, FAILED, "u"));
+        for (queue.runRoundsUntilIdle();
+                queue.getChange("head") != null && !queue.getChange("head").hasDependencies();
+                queue.runRoundsUntilIdle()) {
+            queue.finishBuild(queue.getChange("head").getRunningBuilds().get(0), FAILED, "u");
+        }
 
         assertThat(queue.findVerdict("head")).isNull();
-        List.of("slow", "prerequisite", "head").forEach(queue::passPlannedBuilds);
+        List.of("slow", "parent", "prerequisite", "head").forEach(queue::passPlannedBuilds);
         assertThat(queue.findVerdict("head")).isInstanceOf(Verdict.Landed.class);
     }
 
