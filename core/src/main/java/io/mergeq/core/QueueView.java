@@ -98,4 +98,9 @@ public interface QueueView extends SequenceIndex {
                         .sorted(PendingChange.QUEUE_ORDER)
                         .toList();
     }
+
+    /** Returns the size of {@link #getPendingAndHeldChanges}, without listing the pending changes. */
+    default int countPendingAndHeldChanges() {
+        return getPendingChanges().size() + getMainline().getHeldChanges().size();
+    }
 }

@@ -69,6 +69,16 @@ public final class Build {
                 : listDependencies(omitted);
     }
 
+    /** Returns whether {@link #getOmittedDependencies} of this path equals {@code dependencies}. Most mismatches build no list. */
+    boolean omitsExactly(List<PendingChange> dependencies) {
+        for (PendingChange dependency : dependencies) {
+            if (!omitted.contains(dependency.getSequence())) {
+                return false;
+            }
+        }
+        return listDependencies(omitted).equals(dependencies);
+    }
+
     /** Returns whether a pass of this build lands its head if its remaining assumptions hold. */
     public boolean isEligibleForLanding() {
         return getKind() != BuildKind.PROBE

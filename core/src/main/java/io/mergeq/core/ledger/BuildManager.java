@@ -16,11 +16,10 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Funds, cancels and finishes builds. */
 @Internal
@@ -227,12 +226,18 @@ public final class BuildManager {
 
     /** Returns the workers that run the same path, or on which a build of {@code head} was lost or has failed. */
     private Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
-        Stream<Build> lostBuilds = head.inconclusiveBuilds.stream()
-                .filter(build -> build.getRecord().result() == BuildResult.LOST);
-        Stream<Build> failedBuilds = head.conclusiveBuilds.stream()
-                .filter(build -> state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build));
-        return Stream.concat(samePathBuilds.stream(), Stream.concat(lostBuilds, failedBuilds))
-                .map(build -> build.getSpec().workerName())
-                .collect(Collectors.toSet());
+        Set<String> workerNames = new HashSet<>();
+        samePathBuilds.forEach(build -> workerNames.add(build.getSpec().workerName()));
+        for (Build build : head.inconclusiveBuilds) {
+            if (build.getRecord().result() == BuildResult.LOST) {
+                workerNames.add(build.getSpec().workerName());
+            }
+        }
+        for (Build build : head.conclusiveBuilds) {
+            if (state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build)) {
+                workerNames.add(build.getSpec().workerName());
+            }
+        }
+        return workerNames;
     }
 }

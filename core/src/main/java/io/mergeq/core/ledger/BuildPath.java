@@ -43,8 +43,7 @@ record BuildPath(BuildKind kind, List<PendingChange> included, List<PendingChang
         return kind == BuildKind.PROBE
                 ? build.getKind() == BuildKind.PROBE
                         && build.getIncludedDependencies().equals(included)
-                : build.getKind() != BuildKind.PROBE
-                        && build.getOmittedDependencies().equals(omitted);
+                : build.getKind() != BuildKind.PROBE && build.omitsExactly(omitted);
     }
 
     private static BuildPath resolveProbe(QueueState state, PendingChange head, Command.FundBuild command)

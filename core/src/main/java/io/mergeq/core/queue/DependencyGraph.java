@@ -79,12 +79,15 @@ public final class DependencyGraph {
 
     /** Returns those of {@code sequences} that are in the graph and precede {@code head}, in queue order. */
     public List<PendingChange> listChangesAhead(PendingChange head, SequenceSet sequences) {
-        return sequences
-                .streamSequences()
-                .mapToObj(changesBySequence::get)
-                .filter(change -> change != null && change.getRank() < head.getRank())
-                .sorted(PendingChange.QUEUE_ORDER)
-                .toList();
+        List<PendingChange> changes = new ArrayList<>();
+        sequences.forEachSequence(sequence -> {
+            PendingChange change = changesBySequence.get(sequence);
+            if (change != null && change.getRank() < head.getRank()) {
+                changes.add(change);
+            }
+        });
+        changes.sort(PendingChange.QUEUE_ORDER);
+        return changes;
     }
 
     /** Inserts {@code change} at its rank. Its stack parent, if pending, must already be in the graph. */

@@ -4,6 +4,7 @@ import io.mergeq.core.Internal;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.CancelReason;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,11 +43,16 @@ public final class OmissionIndex {
 
     /** Records that a build of {@code head} omits {@code dependencies}. */
     void addOmissions(PendingChange head, List<PendingChange> dependencies) {
-        List<PendingChange> unindexed = dependencies.stream()
-                .filter(dependency -> !head.indexedOmissions.contains(dependency.getSequence()))
-                .toList();
-        unindexed.forEach(dependency -> dependency.omittingDependents.add(head));
-        head.indexedOmissions = head.indexedOmissions.union(PendingChange.collectSequences(unindexed));
+        List<PendingChange> unindexed = new ArrayList<>();
+        for (PendingChange dependency : dependencies) {
+            if (!head.indexedOmissions.contains(dependency.getSequence())) {
+                unindexed.add(dependency);
+                dependency.omittingDependents.add(head);
+            }
+        }
+        if (!unindexed.isEmpty()) {
+            head.indexedOmissions = head.indexedOmissions.union(PendingChange.collectSequences(unindexed));
+        }
     }
 
     /** Removes {@code change}. Its dependencies keep listing it, because finding it in their lists takes linear time. */

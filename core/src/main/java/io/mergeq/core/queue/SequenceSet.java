@@ -2,8 +2,10 @@ package io.mergeq.core.queue;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
@@ -65,6 +67,11 @@ public final class SequenceSet {
     /** Returns the sequences in ascending order. */
     public LongStream streamSequences() {
         return Arrays.stream(bitmap.toArray()).asLongStream();
+    }
+
+    /** Visits the sequences in ascending order. */
+    void forEachSequence(LongConsumer action) {
+        bitmap.forEach((IntConsumer) action::accept);
     }
 
     @Override
