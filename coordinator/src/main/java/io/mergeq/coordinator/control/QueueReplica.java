@@ -37,6 +37,7 @@ public final class QueueReplica {
         default void observeDigest(long index, long digest) {}
     }
 
+    private final EventLoop loop;
     private final QueueStore store;
     private final QueueClock clock;
     private final PlannerReplica planner;
@@ -53,6 +54,7 @@ public final class QueueReplica {
     /** Creates the replica of an empty {@code store}. {@code plannerLoop} may be the same as {@code loop}. */
     public QueueReplica(
             EventLoop loop, EventLoop plannerLoop, InstantSource wallClock, QueueStore store, Policy policy) {
+        this.loop = loop;
         this.store = store;
         this.clock = new QueueClock(loop, wallClock);
         this.suspicionTimers = new SuspicionTimers(loop);
@@ -73,9 +75,8 @@ public final class QueueReplica {
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             long previousTimeMs = store.getView().getTimeMs();
             List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
-            if (digests.recordDueDigest(committed.index(), previousTimeMs, store)) {
-                listener.observeDigest(
-                        committed.index(), digests.findDigest(committed.index()).orElseThrow());
+            if (StateDigests.isDigestDue(previousTimeMs, store.getView().getTimeMs())) {
+                scheduleDigest(committed.index());
             }
             followers.forEach(
                     follower -> follower.applyEntry(entry, committed.data().size()));
@@ -149,6 +150,15 @@ public final class QueueReplica {
 
     PlannerReplica getPlanner() {
         return planner;
+    }
+
+    /** Hashes on the readers' thread if there is one, because all coordinators would otherwise stall at the same entry. */
+    private void scheduleDigest(long index) {
+        List<@Nullable Object> values = StateDigests.captureValues(store);
+        (readReplica == null ? loop : readReplica.loop()).execute(() -> {
+            long digest = digests.recordDigest(index, values);
+            loop.execute(() -> listener.observeDigest(index, digest));
+        });
     }
 
     private void observeTransition(Transition transition) {

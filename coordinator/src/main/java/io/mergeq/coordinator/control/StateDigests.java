@@ -8,6 +8,9 @@ import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,29 +29,21 @@ final class StateDigests {
 
     private final NavigableMap<Long, Long> digestsByIndex = new ConcurrentSkipListMap<>();
 
-    /** Records the digest of {@code store} after entry {@code index} if one is due, and returns whether it was. */
-    boolean recordDueDigest(long index, long previousTimeMs, QueueStore store) {
-        if (store.getView().getTimeMs() / INTERVAL_MS == previousTimeMs / INTERVAL_MS) {
-            return false;
-        }
-        digestsByIndex.put(
-                index, computeDigest(store.getView(), store.getHistory().getLastEventSequence()));
-        if (digestsByIndex.size() > RETAINED_COUNT) {
-            digestsByIndex.pollFirstEntry();
-        }
-        return true;
+    private record FinalCount(long count) {}
+
+    /** Returns whether the entry that advanced the queue's time from {@code previousTimeMs} to {@code timeMs} has a digest. */
+    static boolean isDigestDue(long previousTimeMs, long timeMs) {
+        return timeMs / INTERVAL_MS != previousTimeMs / INTERVAL_MS;
     }
 
-    Optional<Long> findDigest(long index) {
-        return Optional.ofNullable(digestsByIndex.get(index));
-    }
-
-    private static long computeDigest(QueueView queue, long eventCount) {
-        Hasher hasher = Hashing.murmur3_128().newHasher();
-        putValues(
-                hasher,
+    /** Lists the immutable values that a digest covers. Hashing them takes most of the time, and needs no access to the store. */
+    static List<@Nullable Object> captureValues(QueueStore store) {
+        QueueView queue = store.getView();
+        List<@Nullable Object> values = new ArrayList<>();
+        Collections.addAll(
+                values,
                 queue.getRulesVersion(),
-                eventCount,
+                store.getHistory().getLastEventSequence(),
                 queue.getTimeMs(),
                 queue.getNextSequence(),
                 queue.getLastBuildId(),
@@ -57,23 +52,32 @@ final class StateDigests {
                 queue.getLandingPause() != null,
                 queue.getMainline().getCommit());
         for (FinalState state : FinalState.values()) {
-            hasher.putLong(queue.getFinalCount(state));
+            values.add(new FinalCount(queue.getFinalCount(state)));
         }
         for (WorkerSession session : queue.getLedger().getSessions()) {
-            putValues(
-                    hasher,
+            Collections.addAll(
+                    values,
                     session.id(),
                     session.suspected(),
                     queue.getLedger().getSessionBuilds(session.id()).size());
         }
         for (PendingChange change : queue.getPendingAndHeldChanges()) {
-            putValues(
-                    hasher,
+            Collections.addAll(
+                    values,
                     change.getId(),
                     change.getSpec().targets().size(),
                     change.getHoldReason(),
                     change.isUrgent());
-            for (BuildRecord build : change.getBuildRecords()) {
+            values.addAll(change.getBuildRecords());
+        }
+        return values;
+    }
+
+    /** Records and returns the digest of {@code values}, which were captured after entry {@code index}. */
+    long recordDigest(long index, List<@Nullable Object> values) {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (Object value : values) {
+            if (value instanceof BuildRecord build) {
                 putValues(
                         hasher,
                         build.spec().id(),
@@ -81,9 +85,22 @@ final class StateDigests {
                         build.state(),
                         build.result(),
                         build.isContradicted());
+            } else if (value instanceof FinalCount finalCount) {
+                hasher.putLong(finalCount.count());
+            } else {
+                putValues(hasher, value);
             }
         }
-        return hasher.hash().asLong();
+        long digest = hasher.hash().asLong();
+        digestsByIndex.put(index, digest);
+        if (digestsByIndex.size() > RETAINED_COUNT) {
+            digestsByIndex.pollFirstEntry();
+        }
+        return digest;
+    }
+
+    Optional<Long> findDigest(long index) {
+        return Optional.ofNullable(digestsByIndex.get(index));
     }
 
     private static void putValues(Hasher hasher, @Nullable Object... values) {
