@@ -83,8 +83,10 @@ public final class BuildDispatcher {
     /**
      * Sends the lease with the session's full build list, then the starts that {@link StartRetries} selects. The local
      * state must include every entry that was committed before {@code heartbeat} was sent.
+     *
+     * @param lastBuildIdAtArrival the {@link #getLastBuildId} when {@code heartbeat} arrived
      */
-    public void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
+    public void sendGrant(WorkerStream stream, WorkerMessage.Heartbeat heartbeat, long lastBuildIdAtArrival) {
         WorkerSession session = getLedger().findSession(heartbeat.session());
         Attachment attachment = findAttachment(stream, heartbeat.session());
         if (session == null || attachment == null) {
@@ -99,15 +101,19 @@ public final class BuildDispatcher {
                 heartbeat.session(),
                 heartbeat.sentAtMs(),
                 session.leaseMs(),
-                store.getView().getLastBuildId(),
+                getLastBuildId(),
                 runningBuilds,
                 cancellingBuilds));
         Set<BuildId> knownBuilds = new HashSet<>(heartbeat.knownBuilds());
         List<BuildId> absentBuilds =
                 runningBuilds.stream().filter(id -> !knownBuilds.contains(id)).toList();
-        for (BuildId id : attachment.retries().selectBuilds(absentBuilds)) {
+        for (BuildId id : attachment.retries().selectBuilds(absentBuilds, new BuildId(lastBuildIdAtArrival))) {
             sendStart(stream, Objects.requireNonNull(getLedger().findChargedBuild(id)));
         }
+    }
+
+    long getLastBuildId() {
+        return store.getView().getLastBuildId();
     }
 
     public SlotLedger getLedger() {

@@ -16,10 +16,15 @@ final class StartRetries {
     private Map<BuildId, Integer> absenceCounts = Map.of();
     private boolean granted;
 
-    /** Returns the builds to send after a grant, among the {@code absentBuilds} that its heartbeat did not list. */
-    List<BuildId> selectBuilds(List<BuildId> absentBuilds) {
+    /**
+     * Returns the builds to send after a grant, among the {@code absentBuilds} that its heartbeat did not list. The absence of a
+     * build after {@code lastBuildAtArrival} does not count, because its start was sent after the heartbeat had arrived.
+     */
+    List<BuildId> selectBuilds(List<BuildId> absentBuilds, BuildId lastBuildAtArrival) {
         Map<BuildId, Integer> counts = new HashMap<>();
-        absentBuilds.forEach(id -> counts.put(id, absenceCounts.getOrDefault(id, 0) + 1));
+        absentBuilds.stream()
+                .filter(id -> !id.isAfter(lastBuildAtArrival))
+                .forEach(id -> counts.put(id, absenceCounts.getOrDefault(id, 0) + 1));
         absenceCounts = counts;
         if (!granted) {
             // Earlier starts went to another stream, or to a worker that had no lease.
@@ -27,7 +32,7 @@ final class StartRetries {
             return absentBuilds;
         }
         return absentBuilds.stream()
-                .filter(id -> isRetryDue(counts.getOrDefault(id, 0)))
+                .filter(id -> counts.containsKey(id) && isRetryDue(counts.get(id)))
                 .toList();
     }
 

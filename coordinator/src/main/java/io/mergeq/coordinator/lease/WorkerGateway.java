@@ -25,7 +25,7 @@ public final class WorkerGateway {
     private static final int MAX_RENEWALS_PER_BATCH = 1_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerGateway.class);
 
-    private record Renewal(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {}
+    private record Renewal(WorkerStream stream, WorkerMessage.Heartbeat heartbeat, long lastBuildId) {}
 
     private final EventLoop loop;
     private final ReplicatedLog<?> log;
@@ -75,7 +75,8 @@ public final class WorkerGateway {
     private void receiveHeartbeat(WorkerStream stream, WorkerMessage.Heartbeat heartbeat) {
         SessionId session = heartbeat.session();
         dispatcher.attachStream(session, stream);
-        Runnable requestRenewal = () -> renewals.addItem(new Renewal(stream, heartbeat), 1);
+        Runnable requestRenewal =
+                () -> renewals.addItem(new Renewal(stream, heartbeat, dispatcher.getLastBuildId()), 1);
         if (heartbeat.opening() && dispatcher.getLedger().findSession(session) == null) {
             executeCommand(
                     new Command.OpenSession(session, heartbeat.workerName(), heartbeat.slotCount(), leaseMs),
@@ -101,7 +102,7 @@ public final class WorkerGateway {
         if (result.endedSessions().contains(session)) {
             renewal.stream().sendMessage(new CoordinatorMessage.SessionEnded(session));
         } else {
-            dispatcher.sendGrant(renewal.stream(), renewal.heartbeat());
+            dispatcher.sendGrant(renewal.stream(), renewal.heartbeat(), renewal.lastBuildId());
         }
     }
 
