@@ -59,7 +59,7 @@ final class OpenLoopClient {
                             CompletableFuture.completedFuture(null))
                     .thenRunAsync(
                             () -> {
-                                double latencyMs = sendRequest(client, step, dueNanos);
+                                double latencyMs = sendRequest(client, step, dueNanos, step.dueS() >= warmupS);
                                 if (submission != null && step.dueS() >= warmupS) {
                                     acknowledgements.addSample(latencyMs);
                                 }
@@ -78,12 +78,12 @@ final class OpenLoopClient {
         return failureCount.sum();
     }
 
-    /** Returns the latencies of the failed requests that a full queue refused, including those of the warm-up. */
+    /** Returns the latencies of the failed requests that a full queue refused after the warm-up. */
     Latencies getRefusals() {
         return refusals;
     }
 
-    private double sendRequest(QueueClient client, RequestSchedule.Step step, long dueNanos) {
+    private double sendRequest(QueueClient client, RequestSchedule.Step step, long dueNanos, boolean isMeasured) {
         if (System.nanoTime() - dueNanos > QueueClient.DEFAULT_RETRY_TIMEOUT.toNanos()) {
             return recordFailure();
         }
@@ -94,7 +94,7 @@ final class OpenLoopClient {
                 client.submitChange(step.submission());
             }
         } catch (ApiException e) {
-            if (e.getCode() == ErrorCode.QUEUE_FULL) {
+            if (isMeasured && e.getCode() == ErrorCode.QUEUE_FULL) {
                 refusals.addSample((System.nanoTime() - dueNanos) / 1e6);
             }
             if (e.getCode() != ErrorCode.CHANGE_FINAL) {

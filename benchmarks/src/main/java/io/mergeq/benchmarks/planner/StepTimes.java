@@ -37,12 +37,13 @@ final class StepTimes {
             long[] sortedNs = durationsNs.longStream().sorted().toArray();
             System.out.printf(
                     Locale.ROOT,
-                    "%s %s: count %d, p50 %.3f ms, p99 %.3f ms, max %.1f ms, total %.2f s%n",
+                    "%s %s: count %d, p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms, max %.1f ms, total %.2f s%n",
                     label,
                     step,
                     sortedNs.length,
                     sortedNs[sortedNs.length / 2] / 1e6,
                     sortedNs[(int) (0.99 * sortedNs.length)] / 1e6,
+                    sortedNs[(int) (0.999 * sortedNs.length)] / 1e6,
                     sortedNs[sortedNs.length - 1] / 1e6,
                     durationsNs.longStream().sum() / 1e9);
         });
