@@ -70,6 +70,11 @@ public interface QueueService {
     /** Returns this node's own view of the cluster, without contacting other nodes. */
     ReplicationStatus getNodeStatus();
 
+    /** Returns a recent measurement of how long a free slot waits for the leader's planner, or 0 if there is none. */
+    default long getPlanningDelayMs() {
+        return 0;
+    }
+
     /** Registers the meters of this node that cannot be derived from the queue's state or events. */
     default void registerMeters(MeterRegistry registry) {}
 }

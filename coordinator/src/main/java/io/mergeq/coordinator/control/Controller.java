@@ -11,12 +11,12 @@ import io.mergeq.coordinator.routing.LeaderRouter;
 import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +60,13 @@ public final class Controller {
                 new LeaderRouter(loop, log, id -> id.equals(settings.nodeId()) ? peerService : peersById.apply(id));
         CommandBatcher commands = new CommandBatcher(loop, replica::getRulesVersion, leader::executeCommands);
         this.dispatcher = new BuildDispatcher(loop, replica.getStore(), commands);
-        this.queueService = new ReplicatedQueueService(loop, log, replica, commands, eventWaiters);
+        this.queueService = new ReplicatedQueueService(
+                loop,
+                log,
+                replica,
+                commands,
+                eventWaiters,
+                new PlanningDelayMonitor(loop, leader::readPlanningDelayMs));
         this.workerGateway = new WorkerGateway(loop, log, leader, commands, dispatcher, settings.leaseMs());
     }
 
@@ -101,13 +107,18 @@ public final class Controller {
 
     private final class LocalPeerService implements PeerService {
         @Override
-        public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
             return leaderTerm == null ? refuseCall() : leaderTerm.executeCommands(commands);
         }
 
         @Override
         public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
             return leaderTerm == null ? refuseCall() : leaderTerm.renewLeases(sessions);
+        }
+
+        @Override
+        public CompletableFuture<Long> readPlanningDelayMs() {
+            return CompletableFuture.completedFuture(replica.getPlanner().getDelayMs());
         }
 
         @Override

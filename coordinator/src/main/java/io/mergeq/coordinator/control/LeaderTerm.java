@@ -6,7 +6,6 @@ import io.mergeq.coordinator.clock.QueueClock;
 import io.mergeq.coordinator.lease.LeaseManager;
 import io.mergeq.coordinator.planning.PlannerReplica;
 import io.mergeq.coordinator.routing.CommandBatcher;
-import io.mergeq.coordinator.routing.LeaderService;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
@@ -15,8 +14,8 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
-import io.mergeq.protocol.storage.CommandBatch;
 import io.mergeq.protocol.storage.CommandBatchCodec;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
-final class LeaderTerm implements LeaderService {
+final class LeaderTerm {
     private final long term;
     private final EventLoop loop;
     private final ReplicatedLog<Proposal> log;
@@ -82,29 +81,28 @@ final class LeaderTerm implements LeaderService {
         leases.observeEvent(event);
     }
 
-    @Override
-    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> batch) {
+    CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> batch) {
         return commands.executeCommands(batch.stream().map(this::addLeaderState).toList());
     }
 
-    @Override
-    public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
+    CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return log.confirmLeadership(term).thenComposeAsync(unused -> grantLeases(sessions), loop);
     }
 
     /** Moves a round from the planner's loop to the state thread, whose batcher splits it into entries. */
     private CompletableFuture<Void> executeRound(List<Command> round) {
-        return CompletableFuture.completedFuture(round)
+        return CompletableFuture.completedFuture(EncodedCommand.encodeCommands(round))
                 .thenComposeAsync(
-                        unused -> CompletableFuture.allOf(
-                                round.stream().map(commands::executeCommand).toArray(CompletableFuture<?>[]::new)),
+                        encodedRound -> CompletableFuture.allOf(encodedRound.stream()
+                                .map(commands::executeCommand)
+                                .toArray(CompletableFuture<?>[]::new)),
                         loop);
     }
 
     /** Adds to a forwarded command what only the leader knows. */
-    private Command addLeaderState(Command command) {
-        return command instanceof Command.CloseSession close && close.silentSinceMs() == null
-                ? leases.createCloseCommand(close.session())
+    private EncodedCommand addLeaderState(EncodedCommand command) {
+        return command.getCommand() instanceof Command.CloseSession close && close.silentSinceMs() == null
+                ? new EncodedCommand(leases.createCloseCommand(close.session()))
                 : command;
     }
 
@@ -116,7 +114,7 @@ final class LeaderTerm implements LeaderService {
         return isEpochDue() ? refuseBeforeEpoch() : leases.grantLeases(sessions);
     }
 
-    private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<Command> batch) {
+    private CompletableFuture<List<Optional<Rejection>>> proposeEntry(List<EncodedCommand> batch) {
         return isEpochDue() ? refuseBeforeEpoch() : appendEntry(batch);
     }
 
@@ -135,16 +133,16 @@ final class LeaderTerm implements LeaderService {
         if (!epochProposed) {
             epochProposed = true;
             loop.handleCompletion(
-                    appendEntry(EpochCommands.createCommands(log.getEpoch(), queue.getLedger(), settings.leaseMs())),
+                    appendEntry(EncodedCommand.encodeCommands(
+                            EpochCommands.createCommands(log.getEpoch(), queue.getLedger(), settings.leaseMs()))),
                     rejections -> epochProposed = false,
                     error -> epochProposed = false);
         }
     }
 
-    private CompletableFuture<List<Optional<Rejection>>> appendEntry(List<Command> batch) {
+    private CompletableFuture<List<Optional<Rejection>>> appendEntry(List<EncodedCommand> batch) {
         Proposal proposal = new Proposal(new CompletableFuture<>());
-        byte[] entry = CommandBatchCodec.encodeEntry(
-                new CommandBatch(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true));
+        byte[] entry = CommandBatchCodec.encodeEntry(clock.getNowMs(), batch, /* suspicionBlocksRenewal= */ true);
         return log.propose(term, entry, proposal).thenCompose(index -> proposal.results());
     }
 

@@ -15,6 +15,7 @@ import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.planner.Planner;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
 import io.mergeq.replication.ReplicationStatus;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +38,7 @@ final class ReplicatedQueueService implements QueueService {
     private final QueueReplica replica;
     private final CommandBatcher commands;
     private final EventWaiters eventWaiters;
+    private final PlanningDelayMonitor planningDelay;
     private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT_REQUESTS);
 
     ReplicatedQueueService(
@@ -44,18 +46,21 @@ final class ReplicatedQueueService implements QueueService {
             ReplicatedLog<?> log,
             QueueReplica replica,
             CommandBatcher commands,
-            EventWaiters eventWaiters) {
+            EventWaiters eventWaiters,
+            PlanningDelayMonitor planningDelay) {
         this.loop = loop;
         this.log = log;
         this.replica = replica;
         this.commands = commands;
         this.eventWaiters = eventWaiters;
+        this.planningDelay = planningDelay;
     }
 
     @Override
     public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> group) {
+        List<EncodedCommand> encodedGroup = EncodedCommand.encodeCommands(group);
         return admitRequest(result -> loop.handleCompletion(
-                commands.executeCommands(group), result::complete, error -> failRequest(result, error)));
+                commands.executeCommands(encodedGroup), result::complete, error -> failRequest(result, error)));
     }
 
     @Override
@@ -100,6 +105,11 @@ final class ReplicatedQueueService implements QueueService {
     @Override
     public CompletableFuture<Long> awaitReadySequence() {
         return replica.awaitReadySequence();
+    }
+
+    @Override
+    public long getPlanningDelayMs() {
+        return planningDelay.getDelayMs();
     }
 
     @Override

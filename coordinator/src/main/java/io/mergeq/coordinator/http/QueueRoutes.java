@@ -52,7 +52,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
         int runningCount = ledger.countRunningBuilds();
         return new QueueSummary(
                 queue.getTimeMs(),
-                queue.getPendingAndHeldChanges().size(),
+                queue.countPendingAndHeldChanges(),
                 queue.getFinalCount(FinalState.LANDED),
                 queue.getFinalCount(FinalState.FAILED),
                 queue.getFinalCount(FinalState.CANCELLED),

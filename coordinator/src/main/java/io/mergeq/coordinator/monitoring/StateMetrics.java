@@ -40,10 +40,7 @@ final class StateMetrics {
                 status -> status.role() == ReplicationStatus.Role.LEADER ? 1 : 0);
         addNodeGauge("mergeq.raft.term", "Current Raft term", ReplicationStatus::term);
         addNodeGauge("mergeq.raft.applied.index", "Last applied log index", ReplicationStatus::appliedIndex);
-        addSeries(
-                "mergeq.pending.changes",
-                "Changes in the queue",
-                queue -> queue.getPendingAndHeldChanges().size());
+        addSeries("mergeq.pending.changes", "Changes in the queue", queue -> queue.countPendingAndHeldChanges());
         addSeries(
                 "mergeq.oldest.pending.age.seconds",
                 "Age of the oldest pending change",

@@ -27,7 +27,7 @@ public final class PlannerReplica {
     private final RebuildingPlanner planner;
     private final StoreFollower follower;
     private final PlannerMetrics metrics;
-    private @Nullable PlanningLoop planning;
+    private volatile @Nullable PlanningLoop planning;
     private int observedRulesVersion;
 
     /** Creates the replica of {@code store}, which must be empty. */
@@ -62,6 +62,12 @@ public final class PlannerReplica {
         return () -> plannerLoop.execute(rounds::stop);
     }
 
+    /** Returns how far the planner is behind the log, or how long its rounds take if that is longer. Any thread may call it. */
+    public long getDelayMs() {
+        PlanningLoop rounds = planning;
+        return Math.max(follower.getLagMs(), rounds == null ? 0 : rounds.getDelayMs());
+    }
+
     public MeterBinder getMetrics() {
         return metrics;
     }
@@ -77,8 +83,9 @@ public final class PlannerReplica {
     }
 
     private void requestRound() {
-        if (planning != null) {
-            planning.requestRound();
+        PlanningLoop rounds = planning;
+        if (rounds != null) {
+            rounds.requestRound();
         }
     }
 }

@@ -7,6 +7,7 @@ import io.mergeq.planner.Planner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the planner's rounds for one leader term, with the commands of at most one round in flight. */
 public final class PlanningLoop {
@@ -26,6 +27,10 @@ public final class PlanningLoop {
     private boolean preparing;
     private boolean roundRequested;
     private boolean stopped;
+    private volatile RoundTiming timing = new RoundTiming(null, 0, 0);
+
+    /** The start of the unfinished round, if any, and the duration and end of the previous one. */
+    private record RoundTiming(@Nullable Long startMs, long previousDurationMs, long previousEndMs) {}
 
     /** Commits the commands of a round. */
     public interface RoundExecutor {
@@ -52,6 +57,17 @@ public final class PlanningLoop {
         }
     }
 
+    /**
+     * Returns the age of the unfinished round, or the duration of the previous one if that is greater. A round ends when its
+     * commands are applied, and then counts for as long as it took. Any thread may call it.
+     */
+    long getDelayMs() {
+        RoundTiming current = timing;
+        long nowMs = loop.getNowMs();
+        long previousMs = nowMs - current.previousEndMs < current.previousDurationMs ? current.previousDurationMs : 0;
+        return current.startMs == null ? previousMs : Math.max(previousMs, nowMs - current.startMs);
+    }
+
     void stop() {
         stopped = true;
         timer.cancel();
@@ -60,8 +76,14 @@ public final class PlanningLoop {
     private void scheduleRound(long delayMs) {
         timer.cancel();
         if (!stopped) {
-            timer = loop.scheduleTask(delayMs, () -> prepareRound(loop.getNowMs()));
+            timer = loop.scheduleTask(delayMs, this::startRound);
         }
+    }
+
+    private void startRound() {
+        long startMs = loop.getNowMs();
+        timing = new RoundTiming(startMs, timing.previousDurationMs, timing.previousEndMs);
+        prepareRound(startMs);
     }
 
     /** Runs each part of the preparation as its own task, so that the round sees the entries that arrive meanwhile. */
@@ -70,24 +92,34 @@ public final class PlanningLoop {
         if (preparing) {
             timer = loop.scheduleTask(0, () -> prepareRound(startMs));
         } else {
-            runRound();
+            runRound(startMs);
             durationRecorder.accept(loop.getNowMs() - startMs);
         }
     }
 
-    private void runRound() {
+    private void runRound(long startMs) {
         roundRequested = false;
         long nowMs = clock.getNowMs();
         List<Command> round = planner.planRound(nowMs);
         roundInFlight = !round.isEmpty();
         if (roundInFlight) {
-            loop.handleCompletion(executor.executeRound(round), unused -> completeRound(), error -> completeRound());
-        } else if (planner.getNextRoundAtMs() != Long.MAX_VALUE) {
+            loop.handleCompletion(
+                    executor.executeRound(round), unused -> completeRound(startMs), error -> completeRound(startMs));
+            return;
+        }
+        recordRoundEnd(startMs);
+        if (planner.getNextRoundAtMs() != Long.MAX_VALUE) {
             scheduleRound(Math.max(1, planner.getNextRoundAtMs() - nowMs));
         }
     }
 
-    private void completeRound() {
+    private void recordRoundEnd(long startMs) {
+        long nowMs = loop.getNowMs();
+        timing = new RoundTiming(null, nowMs - startMs, nowMs);
+    }
+
+    private void completeRound(long startMs) {
+        recordRoundEnd(startMs);
         roundInFlight = false;
         scheduleRound(roundRequested ? 0 : RETRY_DELAY_MS);
     }

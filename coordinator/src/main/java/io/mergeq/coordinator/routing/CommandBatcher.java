@@ -7,7 +7,7 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.loop.EventLoop;
-import io.mergeq.protocol.storage.CommandCodec;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
@@ -25,17 +25,17 @@ public final class CommandBatcher implements CommandExecutor {
     /** Reserves space in the entry for its envelope and the tag and length of each command. */
     private static final int MAX_REQUEST_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - (64 << 10);
 
-    private record Request(List<Command> commands, CompletableFuture<List<Optional<Rejection>>> result) {}
+    private record Request(List<EncodedCommand> commands, CompletableFuture<List<Optional<Rejection>>> result) {}
 
     private final EventLoop loop;
     private final IntSupplier rulesVersion;
-    private final Function<List<Command>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor;
+    private final Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor;
     private final Batcher<Request> batcher;
 
     public CommandBatcher(
             EventLoop loop,
             IntSupplier rulesVersion,
-            Function<List<Command>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor) {
+            Function<List<EncodedCommand>, CompletableFuture<List<Optional<Rejection>>>> batchExecutor) {
         this.loop = loop;
         this.rulesVersion = rulesVersion;
         this.batchExecutor = batchExecutor;
@@ -44,22 +44,25 @@ public final class CommandBatcher implements CommandExecutor {
 
     @Override
     public CompletableFuture<Optional<Rejection>> executeCommand(Command command) {
+        return executeCommand(new EncodedCommand(command));
+    }
+
+    public CompletableFuture<Optional<Rejection>> executeCommand(EncodedCommand command) {
         return executeCommands(List.of(command)).thenApply(rejections -> rejections.get(0));
     }
 
     /** Commits {@code commands} consecutively in one batch, and returns the rejection, if any, of each. */
-    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
-        for (Command command : commands) {
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
+        for (EncodedCommand command : commands) {
             // An older coordinator stops at a command that it cannot decode, so such a command must not reach the log.
-            Rejection unsupported = RulesVersion.findRejection(command, rulesVersion.getAsInt());
+            Rejection unsupported = RulesVersion.findRejection(command.getCommand(), rulesVersion.getAsInt());
             if (unsupported != null) {
                 return CompletableFuture.failedFuture(new ServiceUnavailableException(
                         ServiceUnavailableException.Reason.UNAVAILABLE, unsupported.message()));
             }
         }
-        long byteCount = commands.stream()
-                .mapToLong(command -> CommandCodec.encodeCommand(command).getSerializedSize())
-                .sum();
+        long byteCount =
+                commands.stream().mapToLong(EncodedCommand::getByteCount).sum();
         if (byteCount > MAX_REQUEST_BYTES) {
             return CompletableFuture.failedFuture(new ApiException(
                     ErrorCode.REQUEST_TOO_LARGE,

@@ -1,11 +1,11 @@
 package io.mergeq.coordinator.routing;
 
 import io.mergeq.coordinator.ServiceUnavailableException;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
+import io.mergeq.protocol.storage.EncodedCommand;
 import io.mergeq.replication.ReplicatedLog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,13 +34,18 @@ public final class LeaderRouter implements LeaderService {
     }
 
     @Override
-    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
         return callLeader(leader -> leader.executeCommands(commands));
     }
 
     @Override
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return callLeader(leader -> leader.renewLeases(sessions));
+    }
+
+    @Override
+    public CompletableFuture<Long> readPlanningDelayMs() {
+        return callLeader(LeaderService::readPlanningDelayMs);
     }
 
     private <T> CompletableFuture<T> callLeader(Function<LeaderService, CompletableFuture<T>> call) {

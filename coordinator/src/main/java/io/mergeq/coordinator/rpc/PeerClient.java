@@ -4,13 +4,13 @@ import io.grpc.Channel;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
 import io.mergeq.protocol.peer.RenewalResult;
+import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,7 @@ public final class PeerClient implements PeerService {
     }
 
     @Override
-    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+    public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
         return callPeer(createTimedStub()::executeCommands, PeerCodec.encodeCommands(commands))
                 .thenApply(PeerCodec::decodeResults);
     }
@@ -38,6 +38,12 @@ public final class PeerClient implements PeerService {
     public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
         return callPeer(createTimedStub()::renewLeases, PeerCodec.encodeSessions(sessions))
                 .thenApply(PeerCodec::decodeRenewalResult);
+    }
+
+    @Override
+    public CompletableFuture<Long> readPlanningDelayMs() {
+        return callPeer(createTimedStub()::readPlanningDelay, PeerProto.ReadPlanningDelayRequest.getDefaultInstance())
+                .thenApply(PeerProto.ReadPlanningDelayResponse::getDelayMs);
     }
 
     @Override

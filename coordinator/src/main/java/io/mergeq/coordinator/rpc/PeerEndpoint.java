@@ -4,12 +4,12 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.coordinator.routing.PeerService;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.PeerCodec;
 import io.mergeq.protocol.peer.PeerProto;
 import io.mergeq.protocol.peer.PeerServiceGrpc;
+import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void executeCommands(
             PeerProto.ExecuteCommandsRequest request, StreamObserver<PeerProto.ExecuteCommandsResponse> observer) {
-        List<Command> commands = PeerCodec.decodeCommands(request);
+        List<EncodedCommand> commands = PeerCodec.decodeCommands(request);
         serveCall(observer, () -> service.executeCommands(commands).thenApply(PeerCodec::encodeResults));
     }
 
@@ -36,6 +36,15 @@ public final class PeerEndpoint extends PeerServiceGrpc.PeerServiceImplBase {
             PeerProto.RenewLeasesRequest request, StreamObserver<PeerProto.RenewLeasesResponse> observer) {
         List<SessionId> sessions = PeerCodec.decodeSessions(request);
         serveCall(observer, () -> service.renewLeases(sessions).thenApply(PeerCodec::encodeRenewalResult));
+    }
+
+    @Override
+    public void readPlanningDelay(
+            PeerProto.ReadPlanningDelayRequest request, StreamObserver<PeerProto.ReadPlanningDelayResponse> observer) {
+        observer.onNext(PeerProto.ReadPlanningDelayResponse.newBuilder()
+                .setDelayMs(service.readPlanningDelayMs().join())
+                .build());
+        observer.onCompleted();
     }
 
     @Override

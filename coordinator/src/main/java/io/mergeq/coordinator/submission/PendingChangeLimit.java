@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Refuses new changes while the queue is full, in number or in estimated heap. Concurrent submissions can exceed the limits
- * by their own number and size.
+ * Refuses new changes while the queue is full, in number, in estimated heap or by its {@link OverloadLimit}.
+ * Concurrent submissions can exceed the limits by their own number and size.
  *
  * <p>Counting takes a linearizable read. To keep that round trip off most submissions, each read grants this
  * coordinator a small share of the free capacity for a short time.
@@ -27,12 +27,13 @@ public final class PendingChangeLimit {
     private final int maxPendingCount;
     private final long maxPendingBytes;
     private final LongSupplier nanoClock;
+    private final OverloadLimit overloadLimit = new OverloadLimit();
     private int grantedCount;
     private long grantedBytes;
     private long grantedAtNanos;
 
-    /** The free capacity, and the number of a request's ids that are not pending. */
-    private record Capacity(int freeCount, long freeBytes, long absentIdCount) {}
+    /** The current limit, the free capacity, and the number of a request's ids that are not pending. */
+    private record Capacity(int maxCount, int freeCount, long freeBytes, long absentIdCount) {}
 
     PendingChangeLimit(QueueService service, int maxPendingCount, long maxPendingBytes, LongSupplier nanoClock) {
         this.service = service;
@@ -65,16 +66,24 @@ public final class PendingChangeLimit {
     }
 
     private void admitChanges(List<ChangeId> ids, long byteCount) {
-        if (consumeGrant(ids.size(), byteCount)) {
+        long planningDelayMs = service.getPlanningDelayMs();
+        if (!OverloadLimit.isPlannerBehind(planningDelayMs) && consumeGrant(ids.size(), byteCount)) {
             return;
         }
         Capacity capacity = service.readState(queue -> {
-                    int freeCount = Math.max(
-                            0,
-                            maxPendingCount - queue.getPendingAndHeldChanges().size());
+                    int pendingCount = queue.countPendingAndHeldChanges();
+                    int maxCount = (int) Math.min(
+                            maxPendingCount,
+                            overloadLimit.updateLimit(
+                                    planningDelayMs,
+                                    pendingCount,
+                                    queue.getLedger().getBudget(),
+                                    nanoClock.getAsLong()));
+                    int freeCount = Math.max(0, maxCount - pendingCount);
                     long freeBytes = maxPendingBytes - queue.estimatePendingBytes();
                     renewGrant((freeCount - ids.size()) / SHARE_DIVISOR, (freeBytes - byteCount) / SHARE_DIVISOR);
                     return new Capacity(
+                            maxCount,
                             freeCount,
                             freeBytes,
                             ids.stream()
@@ -85,6 +94,12 @@ public final class PendingChangeLimit {
         // A request that is larger than the free bytes is admitted, so that none is too large for an empty queue.
         long excessCount = capacity.absentIdCount() - (capacity.freeBytes() > 0 ? capacity.freeCount() : 0);
         if (excessCount > 0 && excessCount > countFinalChanges(ids)) {
+            if (capacity.freeBytes() > 0 && capacity.maxCount() < maxPendingCount) {
+                throw new ApiException(
+                        ErrorCode.QUEUE_FULL,
+                        "the cluster is overloaded, so the queue is limited to " + capacity.maxCount()
+                                + " pending changes for now; planning is " + planningDelayMs + " ms behind");
+            }
             String limit = capacity.freeBytes() > 0
                     ? maxPendingCount + " pending changes"
                     : maxPendingBytes

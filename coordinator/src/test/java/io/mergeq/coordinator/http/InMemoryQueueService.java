@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production state machine and store, without replication, planning or workers. */
 public final class InMemoryQueueService implements QueueService {
+    public volatile long planningDelayMs;
+
     private final QueueStore store = QueueStore.createInMemory();
     private CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
@@ -89,6 +91,11 @@ public final class InMemoryQueueService implements QueueService {
     @Override
     public CompletableFuture<PreparedSnapshot> prepareSnapshot() {
         return readState(queue -> store.prepareSnapshot());
+    }
+
+    @Override
+    public long getPlanningDelayMs() {
+        return planningDelayMs;
     }
 
     @Override

@@ -20,6 +20,8 @@ class PlanningLoopTest {
     private final VirtualEventLoop loop = new VirtualEventLoop();
     private final List<String> calls = new ArrayList<>();
     private final List<Long> durationsMs = new ArrayList<>();
+    private final CompletableFuture<Void> roundCompletion = new CompletableFuture<>();
+    private List<Command> round = List.of();
     private long nowMs;
 
     @Test
@@ -36,6 +38,24 @@ class PlanningLoopTest {
         loop.advanceTime(1);
         assertThat(calls).containsExactly("part", "part", "round");
         assertThat(durationsMs).containsExactly(PlanningLoop.MAX_PREPARATION_MS);
+    }
+
+    @Test
+    void delayCoversARoundUntilItIsAppliedAndThenExpires() {
+        round = List.of(new Command.AdvanceTime());
+        PlanningLoop rounds = createLoop(1, 5);
+        rounds.requestRound();
+        loop.advanceTime(1);
+        nowMs = 3_000;
+        assertThat(rounds.getDelayMs()).isEqualTo(3_000);
+
+        roundCompletion.complete(null);
+        loop.advanceTime(1);
+        nowMs = 5_999;
+        assertThat(rounds.getDelayMs()).isEqualTo(3_000);
+
+        nowMs = 6_000;
+        assertThat(rounds.getDelayMs()).isZero();
     }
 
     private PlanningLoop createLoop(int partCount, long partDurationMs) {
@@ -69,7 +89,7 @@ class PlanningLoopTest {
             @Override
             public List<Command> planRound(long queueTimeMs) {
                 calls.add("round");
-                return List.of();
+                return round;
             }
 
             @Override
@@ -81,7 +101,7 @@ class PlanningLoopTest {
                 timedLoop,
                 new QueueClock(timedLoop, () -> Instant.EPOCH),
                 planner,
-                round -> new CompletableFuture<>(),
+                commands -> roundCompletion,
                 durationsMs::add);
     }
 }

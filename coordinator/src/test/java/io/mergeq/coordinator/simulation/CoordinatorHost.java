@@ -5,10 +5,10 @@ import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.peer.RenewalResult;
+import io.mergeq.protocol.storage.EncodedCommand;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -90,7 +90,7 @@ final class CoordinatorHost implements Host {
         }
 
         @Override
-        public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<Command> commands) {
+        public CompletableFuture<List<Optional<Rejection>>> executeCommands(List<EncodedCommand> commands) {
             return peer.callController(
                     process, remote -> remote.getPeerService().executeCommands(commands));
         }
@@ -99,6 +99,12 @@ final class CoordinatorHost implements Host {
         public CompletableFuture<RenewalResult> renewLeases(List<SessionId> sessions) {
             return peer.callController(
                     process, remote -> remote.getPeerService().renewLeases(sessions));
+        }
+
+        @Override
+        public CompletableFuture<Long> readPlanningDelayMs() {
+            return peer.callController(
+                    process, remote -> remote.getPeerService().readPlanningDelayMs());
         }
 
         @Override

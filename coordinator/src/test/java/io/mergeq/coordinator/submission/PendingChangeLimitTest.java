@@ -12,6 +12,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,8 @@ class PendingChangeLimitTest {
     private static final long MAX_PENDING_BYTES = 1_000_000;
 
     private final InMemoryQueueService service = new InMemoryQueueService();
-    private final PendingChangeLimit limit = new PendingChangeLimit(service, 20_000, MAX_PENDING_BYTES, () -> 0);
+    private PendingChangeLimit limit = new PendingChangeLimit(service, 20_000, MAX_PENDING_BYTES, () -> 0);
+    private long nowNanos;
 
     @Test
     void refusesOnlyNewChangesWhileThePendingBytesAreAtTheLimit() {
@@ -38,6 +40,40 @@ class PendingChangeLimitTest {
         cancelChange("c0");
         submitChange("new", 100_000);
         submitChange("c0", 100_000);
+    }
+
+    @Test
+    void refusesOnlyNewChangesWhileThePlannerIsBehindALongQueue() {
+        limit = new PendingChangeLimit(service, 20_000, Long.MAX_VALUE, () -> nowNanos);
+        service.planningDelayMs = OverloadLimit.MAX_PLANNING_DELAY_MS + 1;
+        for (int index = 0; index < OverloadLimit.MIN_COUNT; index++) {
+            submitChange("c" + index, 0);
+        }
+
+        assertOverloaded();
+        submitChange("c0", 0);
+
+        service.planningDelayMs = OverloadLimit.MAX_PLANNING_DELAY_MS;
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        for (int index = 0; index < OverloadLimit.GROWTH_PER_SECOND; index++) {
+            submitChange("growth" + index, 0);
+        }
+        assertOverloaded();
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        submitChange("after-recovery", 0);
+
+        // The grant of the previous submission does not outlast a new delay.
+        service.planningDelayMs = OverloadLimit.MAX_PLANNING_DELAY_MS + 1;
+        assertOverloaded();
+
+        service.applyCommand(new Command.SetBudget(2 * OverloadLimit.MIN_COUNT, "admin"));
+        submitChange("fills-a-slot", 0);
+    }
+
+    private void assertOverloaded() {
+        assertThatThrownBy(() -> submitChange("new", 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUEUE_FULL)
+                .hasMessageContaining("planning is " + service.planningDelayMs + " ms behind");
     }
 
     @Test

@@ -1,9 +1,9 @@
 package io.mergeq.protocol.peer;
 
-import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.protocol.storage.CommandCodec;
+import io.mergeq.protocol.storage.EncodedCommand;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -12,16 +12,18 @@ import java.util.stream.Collectors;
 public final class PeerCodec {
     private PeerCodec() {}
 
-    public static PeerProto.ExecuteCommandsRequest encodeCommands(List<Command> commands) {
+    public static PeerProto.ExecuteCommandsRequest encodeCommands(List<EncodedCommand> commands) {
         return PeerProto.ExecuteCommandsRequest.newBuilder()
                 .addAllCommands(
-                        commands.stream().map(CommandCodec::encodeCommand).toList())
+                        commands.stream().map(EncodedCommand::getMessage).toList())
                 .build();
     }
 
-    public static List<Command> decodeCommands(PeerProto.ExecuteCommandsRequest message) {
+    /** Encodes each command again, so that no field that this release does not know reaches the log. */
+    public static List<EncodedCommand> decodeCommands(PeerProto.ExecuteCommandsRequest message) {
         return message.getCommandsList().stream()
                 .map(CommandCodec::decodeCommand)
+                .map(EncodedCommand::new)
                 .toList();
     }
 

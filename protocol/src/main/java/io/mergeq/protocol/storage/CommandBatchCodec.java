@@ -1,14 +1,21 @@
 package io.mergeq.protocol.storage;
 
+import java.util.List;
+
 /** Converts log entries to and from bytes that hold a format version and a checksum. */
 public final class CommandBatchCodec {
     private CommandBatchCodec() {}
 
     public static byte[] encodeEntry(CommandBatch entry) {
-        var message = LogProto.LogEntry.newBuilder()
-                .setTimeMs(entry.timeMs())
-                .setSuspicionBlocksRenewal(entry.suspicionBlocksRenewal());
-        entry.commands().forEach(command -> message.addCommands(CommandCodec.encodeCommand(command)));
+        return encodeEntry(
+                entry.timeMs(), EncodedCommand.encodeCommands(entry.commands()), entry.suspicionBlocksRenewal());
+    }
+
+    /** Encodes the {@link CommandBatch} with these components. */
+    public static byte[] encodeEntry(long timeMs, List<EncodedCommand> commands, boolean suspicionBlocksRenewal) {
+        var message =
+                LogProto.LogEntry.newBuilder().setTimeMs(timeMs).setSuspicionBlocksRenewal(suspicionBlocksRenewal);
+        commands.forEach(command -> message.addCommands(command.getMessage()));
         return Envelope.wrapMessage(message.build());
     }
 
