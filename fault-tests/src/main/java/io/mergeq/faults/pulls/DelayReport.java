@@ -41,7 +41,7 @@ record DelayReport(Deployment deployment) {
     }
 
     /** For a landed change, returns when its build had passed and the builds of its dependencies had decided them. */
-    private long computeDecisionTimeMs(String id, Map<String, Long> knownTimesMs) {
+    long computeDecisionTimeMs(String id, Map<String, Long> knownTimesMs) {
         Long knownTimeMs = knownTimesMs.get(id);
         if (knownTimeMs != null) {
             return knownTimeMs;

@@ -175,7 +175,7 @@ final class Deployment implements Closeable {
     }
 
     /** Ends the leader with SIGKILL, and starts it again after {@code outage}. */
-    private void killLeader(Duration outage) throws IOException, InterruptedException {
+    void killLeader(Duration outage) throws IOException, InterruptedException {
         List<LocalNode> coordinators = LocalCluster.load(getClusterDirectory()).listNodes(NodeRole.COORDINATOR);
         waitUntil(
                 "a leader",

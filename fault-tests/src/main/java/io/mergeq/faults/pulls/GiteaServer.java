@@ -12,12 +12,14 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.HostPort;
 import io.mergeq.verification.cluster.CheckResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -27,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A real Gitea. mergeq's account starts without any permission on the repository. */
 public final class GiteaServer implements TestHost {
+    static final String BOT = "mergeq-bot";
+
     private static final String ADMINISTRATOR = "root";
-    private static final String BOT = "mergeq-bot";
     private static final String PASSWORD = "test-password";
     private static final String REPOSITORY_PATH = "/repos/" + REPOSITORY;
 
@@ -257,6 +260,26 @@ public final class GiteaServer implements TestHost {
     @Override
     public void close() {
         process.close();
+    }
+
+    /**
+     * Switches the repository's git hooks with {@code names}. Each starts a Gitea process for 0.1 s, although {@code update} does
+     * nothing for a branch, and none does anything when Gitea creates the ref of a pull request.
+     */
+    void setHooksEnabled(boolean enabled, String... names) throws IOException {
+        for (String name : names) {
+            Files.setPosixFilePermissions(
+                    directory.resolve("data/gitea-repositories/" + REPOSITORY + ".git/hooks/" + name),
+                    PosixFilePermissions.fromString(enabled ? "rwxr-xr-x" : "rw-r--r--"));
+        }
+    }
+
+    RequestLog readRequestLog() {
+        try {
+            return RequestLog.readFile(directory.resolve("requests.log"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     JsonNode sendAsAdministrator(String method, String path, @Nullable Object body) {

@@ -71,13 +71,12 @@ record PullRequestRun(Deployment deployment, long seed) {
             Scenario.Kind randomKind =
                     random.nextDouble() < APPROVED_SHARE ? Scenario.Kind.APPROVED : kinds[random.nextInt(kinds.length)];
             Scenario.Kind kind = index < kinds.length ? kinds[index] : randomKind;
-            // The busiest module gets 16% of the scenarios.
-            int moduleIndex = (int) (Math.pow(random.nextDouble(), 2) * TestRepository.MODULE_COUNT);
+            String module = TestRepository.selectModule(random);
             Scenario scenario = new Scenario(
                     deployment,
                     TestHost.WRITERS.get(random.nextInt(TestHost.WRITERS.size())),
                     Ascii.toLowerCase(kind.name()) + "-" + index,
-                    "m" + moduleIndex);
+                    module);
             scenarios.startTask(() -> {
                 try {
                     scenario.runScenario(kind);

@@ -1,5 +1,6 @@
 package io.mergeq.faults.pulls;
 
+import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.ExitStatus;
@@ -60,9 +61,12 @@ public final class PullRequestsCommand implements Callable<Integer> {
     private List<String> connectOptions = new ArrayList<>();
 
     @Mixin
+    private BacklogOptions backlog = new BacklogOptions();
+
+    @Mixin
     private OutputOptions output = new OutputOptions();
 
-    record Result(List<CheckResult> checks, List<DelayReport.Delay> delays) {}
+    record Result(List<CheckResult> checks, List<DelayReport.Delay> delays, List<RequestLog.Traffic> traffic) {}
 
     public static void main(String[] arguments) {
         System.exit(Main.configureCommandLine(new CommandLine(new PullRequestsCommand()))
@@ -71,11 +75,11 @@ public final class PullRequestsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Preconditions.checkArgument(
+                !usesGitHub || backlog.queuedCount == 0, "--queued cannot be combined with --github");
         Path root = Deployment.createDirectory();
         output.getErrorWriter()
-                .printf(
-                        "Running %d scenarios with seed %d. After a failure, the files stay in %s%n",
-                        scenarioCount, seed, root)
+                .printf("Running with seed %d. After a failure, the files stay in %s%n", seed, root)
                 .flush();
         Result result = runScenarios(root);
 
@@ -88,6 +92,18 @@ public final class PullRequestsCommand implements Callable<Integer> {
                     .forEach(delay -> delays.addRow(
                             delay.name(), delay.sampleCount(), delay.p50Ms(), delay.p99Ms(), delay.maxMs()));
             delays.printRows(writer);
+            if (!result.traffic().isEmpty()) {
+                Table traffic = new Table("PHASE", "SECONDS", "LANDED", "API REQUESTS", "API PER HOUR", "GIT REQUESTS");
+                result.traffic()
+                        .forEach(phase -> traffic.addRow(
+                                phase.phase(),
+                                phase.durationMs() / 1_000,
+                                phase.landedCount(),
+                                phase.apiCount(),
+                                phase.apiCount() * Duration.ofHours(1).toMillis() / phase.durationMs(),
+                                phase.gitCount()));
+                traffic.printRows(writer);
+            }
         });
         if (result.checks().stream().anyMatch(check -> check.status() != CheckResult.Status.HOLDS)) {
             return ExitStatus.NEGATIVE_RESULT;
@@ -106,6 +122,9 @@ public final class PullRequestsCommand implements Callable<Integer> {
                 host,
                 new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of()))) {
             deployment.connectHost(connectOptions.toArray(String[]::new));
+            if (backlog.queuedCount > 0 && host instanceof GiteaServer gitea) {
+                return new BacklogRun(deployment, gitea, backlog, ratePerHour, seed).runPhases();
+            }
             List<FaultInjector.Action> faults = List.of();
             if (faultIntervalS > 0) {
                 deployment.getWebhooks().setMode(WebhookProxy.Mode.FAULTY);
@@ -113,7 +132,7 @@ public final class PullRequestsCommand implements Callable<Integer> {
             }
             List<CheckResult> checks = new PullRequestRun(deployment, seed)
                     .runScenarios(scenarioCount, ratePerHour, faults, Duration.ofSeconds(faultIntervalS), budget);
-            return new Result(checks, new DelayReport(deployment).computeDelays());
+            return new Result(checks, new DelayReport(deployment).computeDelays(), List.of());
         }
     }
 }

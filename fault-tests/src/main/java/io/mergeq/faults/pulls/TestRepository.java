@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +56,17 @@ final class TestRepository {
 
     /** Creates a commit on {@code branch} that writes {@code files}. An empty content deletes a file. */
     String createCommit(String branch, @Nullable String parentCommit, Map<String, String> files) {
-        Programs.runProgram(
-                directory,
-                PlantedRepository.formatCommit(branch, parentCommit, files),
-                "git",
-                "fast-import",
-                "--quiet",
-                "--force");
+        importCommits(PlantedRepository.formatCommit(branch, parentCommit, files));
         return runGit("rev-parse", "refs/heads/" + branch);
+    }
+
+    void importCommits(String commands) {
+        Programs.runProgram(directory, commands, "git", "fast-import", "--quiet", "--force");
+    }
+
+    /** Returns the directory of a random module. The busiest one has a probability of 16%. */
+    static String selectModule(Random random) {
+        return "m" + (int) (Math.pow(random.nextDouble(), 2) * MODULE_COUNT);
     }
 
     String runGit(String... arguments) {
