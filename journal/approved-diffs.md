@@ -30,7 +30,25 @@ The change stores the verified approvers and the start of its own push history, 
   lands. The merge button does that only when it deletes the branch.
 - Gitea records a push a moment after it has moved the head. The first version trusted the timeline at once. A test that force-pushed and labelled within that moment had its parent
   withdrawn when the event appeared, and in one run the child never showed that its approval was void. An approval now counts only while the parent's latest recorded push ends at its head.
-  One case remains open: if Gitea loses or delays *both* the push of a commit and the force-push that drops it, until the parent has landed, nothing shows that the branch held it.
+
+## Two pushes without a record
+
+If the host loses or delays *both* the push of a commit B to the parent and the force-push that drops it, the parent's record looks untouched. A child with B and C, approved
+in between, landed B although its diff showed only C. Afterwards, everything that the API returns equals the history without those two pushes, so no check can tell them apart.
+
+| Option | Assessment |
+| --- | --- |
+| Require the child's `pull_push` events to list each commit | It misses a B that was pushed to the child first, and a force-push lists no commits |
+| Take the base's tip from the review's webhook | A lost webhook would void an approval, and the evidence would have to be replicated for unlabelled pull requests |
+| Wait until the host has processed its pushes | No request shows that, and it does not cover a loss |
+| Count no approval against another branch | Complete, but no stack is ever built speculatively |
+| Count it only if the child lands no commit besides its head | Chosen, for both hosts. git lists the commits at submission, and the check before landing applies the rule |
+
+A range that ends at the head either holds the head or is empty. With one commit, the reviewer therefore saw all that lands, or approved a diff with no changes whose review names that very commit.
+The latter needs the head itself to be pushed to the parent and dropped, both without a record. It cannot be told from an ordinary stack, so only the fourth option would exclude it.
+
+The cost is that a child with several commits needs an approval after its parent has landed. Its first attempt is accepted and withdrawn at once, because only a submission lists the commits.
+Most members of the random stacks below have two commits, so that test now exercises the parent's history less often. Its figures predate this rule.
 
 ## The differential test
 

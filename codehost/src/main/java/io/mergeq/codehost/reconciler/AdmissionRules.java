@@ -90,7 +90,7 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
         if (origin.baseChangeId() != null && base.isEmpty()) {
             return Optional.of("its parent " + origin.baseChangeId() + " did not land");
         }
-        return findUnmetCondition(pullRequest, origin.stackedApprovers());
+        return findUnmetCondition(pullRequest, entry.hasIntermediateCommits() ? List.of() : origin.stackedApprovers());
     }
 
     /** Returns whether the label that {@code pullRequest} has now is the one that created {@code entry}. */

@@ -36,6 +36,14 @@ public record QueueEntry(
                 .map(ChangeId::new);
     }
 
+    /**
+     * Returns whether it would land a commit besides its head. A host can lose both the push that put such a commit on a parent's
+     * branch and the force-push that dropped it, so nothing proves that a diff against that branch showed the commit.
+     */
+    boolean hasIntermediateCommits() {
+        return ownCommits.size() > 1;
+    }
+
     boolean isPending() {
         return verdict == null;
     }

@@ -75,7 +75,7 @@ final class Reconciler {
         }
         return pullRequest == null
                 ? Outcome.FINISHED
-                : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt));
+                : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt), latest);
     }
 
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
@@ -102,7 +102,7 @@ final class Reconciler {
         return Optional.empty();
     }
 
-    private Outcome admitPullRequest(PullRequest pullRequest, ChangeId id) {
+    private Outcome admitPullRequest(PullRequest pullRequest, ChangeId id, @Nullable QueueEntry previous) {
         PullRequest.LabelEvent labelEvent = pullRequest.labelEvent();
         if (labelEvent == null) {
             reporter.reportRemoval(
@@ -120,7 +120,13 @@ final class Reconciler {
             });
             return Outcome.INCOMPLETE;
         }
-        List<String> approvers = parent == null ? List.of() : stacks.listVerifiedApprovers(pullRequest, parent);
+        // Only a submission lists the commits, so the first attempt at such a head is withdrawn at its next read.
+        boolean hasIntermediateCommits = previous != null
+                && previous.commit().equals(pullRequest.headCommit())
+                && previous.hasIntermediateCommits();
+        List<String> approvers = parent == null || hasIntermediateCommits
+                ? List.of()
+                : stacks.listVerifiedApprovers(pullRequest, parent);
         Optional<String> unmetCondition = stacked && parent == null
                 ? Optional.of(rules.describeWrongBase(pullRequest))
                 : rules.describeUnsupportedRules()
@@ -150,7 +156,9 @@ final class Reconciler {
             reporter.reportWaiting(pullRequest, refusal.get());
             return unmetCondition.isPresent() ? Outcome.WAITING : Outcome.INCOMPLETE;
         }
-        if (queue.findEntry(id).filter(QueueEntry::isPending).isEmpty()) {
+        if (queue.findEntry(id)
+                .filter(entry -> entry.isPending() && (approvers.isEmpty() || !entry.hasIntermediateCommits()))
+                .isEmpty()) {
             return Outcome.INCOMPLETE;
         }
         reporter.reportProgress(pullRequest, id);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An approval covers the commits that its base branch lacked at that time, and no host records that branch's tip. It is safe
  * to count if that tip is an ancestor of a parent's queued or landed commit, because then every omitted commit belongs to another
- * approved change. That holds if the parent's pull request was open at the approval, and was only fast-forwarded since.
+ * approved change. That holds if the parent's pull request was open at the approval, and was only fast-forwarded since. The record of
+ * pushes can have gaps, so {@link QueueEntry#hasIntermediateCommits} limits such approvals further.
  */
 final class StackResolver {
     private static final int MAX_CACHE_SIZE = 50_000;

@@ -4,6 +4,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.Optional;
 /** A queue whose verdicts a test decides. */
 final class InMemoryQueue implements PullRequestQueue {
     final Map<ChangeId, QueueEntry> entriesById = new LinkedHashMap<>();
+
+    /** The commits that each later submission holds besides its head. */
+    final List<String> intermediateCommits = new ArrayList<>();
 
     void resolveChange(ChangeId id, Verdict verdict) {
         entriesById.compute(
@@ -46,7 +50,9 @@ final class InMemoryQueue implements PullRequestQueue {
     @Override
     public Optional<String> submitEntry(
             ChangeId id, String commit, PullRequestOrigin origin, String submitter, String message) {
-        entriesById.putIfAbsent(id, new QueueEntry(id, commit, List.of(commit), origin, null));
+        List<String> ownCommits = new ArrayList<>(intermediateCommits);
+        ownCommits.add(commit);
+        entriesById.putIfAbsent(id, new QueueEntry(id, commit, ownCommits, origin, null));
         return Optional.empty();
     }
 

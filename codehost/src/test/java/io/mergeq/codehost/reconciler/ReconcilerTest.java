@@ -235,6 +235,25 @@ class ReconcilerTest {
     }
 
     @Test
+    void commitThatAParentMayHaveHeldWithoutARecordNeedsAnApprovalAgainstTheDefaultBranch() {
+        InMemoryCodeHost.State child = approveChild("branch-1");
+        queue.intermediateCommits.add("dropped");
+        reconcileAfterFailover(2);
+        queue.resolveChange(FIRST, LANDED);
+        assertChildIsWithdrawn();
+
+        Reconciler reconciler = new Reconciler(host, queue, CONFIG);
+        reconciler.recordFinalEntry(queue.entriesById.get(FIRST));
+        reconciler.reconcilePullRequest(2, host.readPullRequests(List.of(2L)).get(2L));
+        assertThat(queue.entriesById).containsOnlyKeys(FIRST, CHILD);
+        assertThat(child.status.description()).contains("may have omitted commits");
+
+        child.reviews = List.of(new BranchRules.Review("ada", true, child.headCommit, "main", 6));
+        reconcileAfterFailover(2);
+        assertThat(review.findBlockedChanges(List.of(new ChangeId("pr-2-2")))).isEmpty();
+    }
+
+    @Test
     void approvalAgainstABranchThatWasNeverQueuedDoesNotCount() {
         approveChild("rejected");
         reconcileAfterFailover(2);
