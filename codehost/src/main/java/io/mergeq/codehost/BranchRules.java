@@ -43,14 +43,9 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
                 return review.user() + " has requested changes";
             }
         }
-        int requiredCount = Math.max(approvalCount, fromFork ? 1 : 0);
-        long actualCount = reviews.stream()
-                .filter(review -> review.approvesCommit(headCommit))
-                .map(Review::user)
-                .distinct()
-                .count();
-        if (actualCount < requiredCount) {
-            return "the latest commit has " + actualCount + " of " + requiredCount + " required approvals";
+        String missingApprovals = describeMissingApprovals(headCommit, fromFork, reviews);
+        if (missingApprovals != null) {
+            return missingApprovals;
         }
         for (RequiredCheck required : requiredChecks) {
             List<Check> matches = checks.stream().filter(required.matcher()).toList();
@@ -65,5 +60,18 @@ public record BranchRules(int approvalCount, List<RequiredCheck> requiredChecks)
             }
         }
         return null;
+    }
+
+    /** Returns null if {@code headCommit} has enough approvals. */
+    public @Nullable String describeMissingApprovals(String headCommit, boolean fromFork, List<Review> reviews) {
+        int requiredCount = Math.max(approvalCount, fromFork ? 1 : 0);
+        long actualCount = reviews.stream()
+                .filter(review -> review.approvesCommit(headCommit))
+                .map(Review::user)
+                .distinct()
+                .count();
+        return actualCount < requiredCount
+                ? "the latest commit has " + actualCount + " of " + requiredCount + " required approvals"
+                : null;
     }
 }

@@ -50,8 +50,11 @@ public interface CodeHost {
     /** Returns {@code USER:PASSWORD} for git over HTTP. It is valid for at least 15 minutes. */
     String getGitCredentials();
 
-    /** Maps the number of each open, labelled pull request to a value that most of its modifications change. */
+    /** Maps the number of each open, labelled pull request to a value that changes with its label, head and reviews. */
     Map<Long, String> listLabelledVersions();
+
+    /** Returns a value that changes with the branch rules and the set of writers, or empty if the host has none. */
+    Optional<String> readSettingsVersion();
 
     /** Reads the current state of the pull requests with {@code numbers}, and omits those that do not exist. */
     Map<Long, PullRequest> readPullRequests(List<Long> numbers);

@@ -14,6 +14,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +50,7 @@ public final class JsonClient {
     private final Supplier<String> bearerToken;
     private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
     private final AtomicLong blockedUntilMs = new AtomicLong();
+    private volatile Instant latestResponseTime = Instant.EPOCH;
 
     public JsonClient(String baseUrl, Supplier<String> bearerToken) {
         this.baseUrl = baseUrl;
@@ -103,6 +106,11 @@ public final class JsonClient {
         }
     }
 
+    /** Returns a past time on the host's clock: the header {@code Date} of a recent response, or the epoch before the first. */
+    public Instant getLatestResponseTime() {
+        return latestResponseTime;
+    }
+
     /** Suspends requests after a rate limit that only the body of a successful response reported. */
     public void recordRateLimit() {
         blockRequests(DEFAULT_RATE_LIMIT_DELAY_S);
@@ -152,6 +160,7 @@ public final class JsonClient {
         try {
             HttpResponse<String> response = pendingResponse.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             findRateLimitDelayS(response).ifPresent(this::blockRequests);
+            response.headers().firstValue("Date").ifPresent(this::recordResponseTime);
             return response;
         } catch (ExecutionException e) {
             throw new CodeHostException(describeRequest(request) + " failed: " + e.getCause());
@@ -164,6 +173,14 @@ public final class JsonClient {
         } finally {
             pendingResponse.cancel(true);
             requestPermits.release();
+        }
+    }
+
+    private void recordResponseTime(String text) {
+        try {
+            latestResponseTime = DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from);
+        } catch (DateTimeParseException e) {
+            // An earlier time is still a past one.
         }
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A pull request at one point in time.
  *
+ * @param version its value in {@link CodeHost#listLabelledVersions}; empty if unknown
  * @param open false once it is closed or merged
  * @param headBranch its branch in the queue's repository; null if its commits are elsewhere, as in a fork
  * @param labelEvent the latest addition of the queue's label; null unless it is open and has that label
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PullRequest(
         long number,
+        String version,
         String url,
         String title,
         boolean open,
@@ -37,11 +39,22 @@ public record PullRequest(
     /** An addition of the queue's label by {@code user}. */
     public record LabelEvent(String id, String user, boolean userCanWrite) {}
 
-    /** The reviews of a pull request, and a function that describes what is missing if only some of them count. */
+    /**
+     * The reviews of a pull request, and a function that describes what is missing if only some of them count.
+     *
+     * @param needsNewVersion whether only a change of the pull request's version or of the settings can make it qualify
+     */
     public record Requirements(
-            List<BranchRules.Review> reviews, Function<List<BranchRules.Review>, Optional<String>> evaluator) {
+            List<BranchRules.Review> reviews,
+            Function<List<BranchRules.Review>, Optional<String>> evaluator,
+            boolean needsNewVersion) {
         public static final Requirements NOT_READ =
                 new Requirements(List.of(), reviews -> Optional.of("its reviews were not read"));
+
+        public Requirements(
+                List<BranchRules.Review> reviews, Function<List<BranchRules.Review>, Optional<String>> evaluator) {
+            this(reviews, evaluator, false);
+        }
     }
 
     /**

@@ -46,10 +46,13 @@ public record WebhookHint(long number, boolean mayBeLabelled, String commit) {
                 && MessageDigest.isEqual(computeSignature(secret, body).getBytes(UTF_8), signature.getBytes(UTF_8));
     }
 
-    /** Parses the JSON {@code body} of any event. Events about mergeq's own status name no commit. */
+    /** Parses the JSON {@code body} of any event. Events about a merge or mergeq's own status name nothing. */
     public static WebhookHint parse(byte[] body, String label) throws IOException {
         JsonNode event = Json.MAPPER.readTree(body);
         JsonNode pullRequest = event.path("pull_request");
+        if (pullRequest.path("merged").asBoolean()) {
+            return new WebhookHint(0, false, "");
+        }
         JsonNode checkRun = event.path("check_run");
         boolean ownStatus =
                 checkRun.path("name").asText(event.path("context").asText()).equals(CodeHost.STATUS_NAME);

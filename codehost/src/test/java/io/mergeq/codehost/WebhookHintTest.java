@@ -25,6 +25,8 @@ class WebhookHintTest {
         assertThat(parseHint("{'action': 'label_updated', 'pull_request': {'number': 7, 'labels': []}}")
                         .mayBeLabelled())
                 .isTrue();
+        assertThat(parseHint("{'pull_request': {'number': 7, 'merged': true, 'labels': [{'name': 'land'}]}}"))
+                .isEqualTo(new WebhookHint(0, false, ""));
         assertThat(parseHint("{'sha': 'abc', 'context': 'ci'}").commit()).isEqualTo("abc");
         assertThat(parseHint("{'check_run': {'head_sha': 'abc', 'name': 'ci'}}").commit())
                 .isEqualTo("abc");

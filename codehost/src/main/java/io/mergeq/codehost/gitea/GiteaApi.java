@@ -26,7 +26,7 @@ final class GiteaApi {
         pageSize = Suppliers.memoizeWithExpiration(
                 () -> Json.requireValue(server.getJson("/settings/api"), "/max_response_items")
                         .asInt(),
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(10));
     }
 
     /** Reads every page of the repository's array at {@code path}. */

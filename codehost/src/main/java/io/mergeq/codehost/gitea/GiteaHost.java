@@ -1,11 +1,9 @@
 package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
-import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
@@ -15,12 +13,10 @@ import io.mergeq.config.LandingConfig;
 import io.mergeq.config.Token;
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A Gitea repository, accessed with the token of one of its administrators. */
 public final class GiteaHost implements CodeHost {
@@ -34,6 +30,7 @@ public final class GiteaHost implements CodeHost {
     private final GiteaApi api;
     private final GiteaReader reader;
     private final GiteaHeadIndex heads;
+    private final GiteaLabelIndex labels;
 
     public GiteaHost(CodeHostConfig config, LandingConfig landing) {
         this.config = config;
@@ -42,6 +39,7 @@ public final class GiteaHost implements CodeHost {
         this.api = new GiteaApi(config, token);
         this.reader = new GiteaReader(api, config.label(), landing);
         this.heads = new GiteaHeadIndex(api);
+        this.labels = new GiteaLabelIndex(api, config.label());
     }
 
     @Override
@@ -62,25 +60,24 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public Map<Long, String> listLabelledVersions() {
-        // Unlike /pulls, /issues runs no git command. It ignores the filter if the label does not exist.
-        return api.listPages("/issues?type=pulls&state=open&labels=" + JsonClient.encodeText(config.label())).stream()
-                .filter(issue -> Json.containsName(issue.path("labels"), config.label()))
-                .collect(Collectors.toMap(
-                        issue -> issue.path("number").asLong(),
-                        issue -> issue.path("updated_at").asText(),
-                        (earlier, later) -> later));
+        return labels.listVersions();
+    }
+
+    @Override
+    public Optional<String> readSettingsVersion() {
+        return Optional.of(reader.readSettingsVersion());
     }
 
     @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
-        Map<Long, PullRequest> pullRequests = new HashMap<>();
-        for (List<Long> batch : Lists.partition(numbers, MAX_CONCURRENT_READS)) {
-            List<Supplier<Optional<PullRequest>>> reads = batch.stream()
-                    .map(number -> ConcurrentReads.startRead(() -> reader.readPullRequest(number)))
-                    .toList();
-            reads.forEach(
-                    read -> read.get().ifPresent(pullRequest -> pullRequests.put(pullRequest.number(), pullRequest)));
-        }
+        Map<Long, PullRequest> pullRequests = new ConcurrentHashMap<>();
+        ConcurrentReads.readAll(numbers, MAX_CONCURRENT_READS, number -> {
+            Optional<PullRequest> pullRequest = reader.readPullRequest(number);
+            pullRequest.ifPresent(found -> pullRequests.put(number, found));
+            if (pullRequest.map(PullRequest::labelEvent).isEmpty()) {
+                labels.removeNumber(number);
+            }
+        });
         return pullRequests;
     }
 
@@ -152,19 +149,21 @@ public final class GiteaHost implements CodeHost {
 
     @Override
     public BranchUsage readBranchUsage(PullRequest pullRequest, String branch) {
-        Supplier<List<JsonNode>> children = ConcurrentReads.startRead(
-                () -> api.listPages("/pulls?state=open&base_branch=" + JsonClient.encodeText(branch)));
+        List<Long> childNumbers =
+                api.listPages("/pulls?state=open&base_branch=" + JsonClient.encodeText(branch)).stream()
+                        .filter(child -> child.at("/base/ref").asText().equals(branch))
+                        .map(child -> child.path("number").asLong())
+                        .toList();
+        boolean deletes = reader.getRules().deletesBranches();
+        if (childNumbers.isEmpty() && !deletes) {
+            return BranchUsage.NONE;
+        }
         return api.repository
                 .findJson(GiteaApi.formatBranchPath(branch))
                 .filter(json -> !json.path("protected").asBoolean()
                         && json.at("/commit/id").asText().equals(pullRequest.headCommit()))
                 .map(json -> new BranchUsage(
-                        children.get().stream()
-                                .filter(child -> child.at("/base/ref").asText().equals(branch))
-                                .map(child -> child.path("number").asLong())
-                                .toList(),
-                        reader.getRules().deletesBranches()
-                                && !heads.hasOtherPullRequest(pullRequest.number(), branch)))
+                        childNumbers, deletes && !heads.hasOtherPullRequest(pullRequest.number(), branch)))
                 .orElse(BranchUsage.NONE);
     }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,10 @@ final class GiteaReader {
 
     String getDefaultBranch() {
         return rules.get().defaultBranch();
+    }
+
+    String readSettingsVersion() {
+        return rules.get().formatVersion() + new TreeSet<>(writers.getAssignees());
     }
 
     Optional<PullRequest> readPullRequest(long number) {
@@ -82,6 +87,7 @@ final class GiteaReader {
         }
         return new PullRequest(
                 number,
+                pull.path("updated_at").asText(),
                 pull.path("html_url").asText(),
                 pull.path("title").asText(),
                 open,
@@ -158,7 +164,8 @@ final class GiteaReader {
                 counted -> obstacles.stream()
                         .findFirst()
                         .or(() -> Optional.ofNullable(
-                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))));
+                                protection.rules().findUnmetRequirement(headCommit, fromFork, counted, checks))),
+                protection.rules().describeMissingApprovals(headCommit, fromFork, reviews) != null);
     }
 
     private List<String> listOpenDependencies(JsonNode pull, GiteaTimeline timeline) {

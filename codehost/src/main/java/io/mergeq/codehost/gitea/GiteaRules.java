@@ -9,6 +9,7 @@ import io.mergeq.config.LandingConfig;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -77,6 +78,21 @@ record GiteaRules(
                         Json.listUnknownSettings(rule, KNOWN_FIELD).stream()
                                 .map(field -> "the branch protection's setting " + field))
                 .toList();
+    }
+
+    /** Returns text that differs between rules that admit different pull requests. */
+    String formatVersion() {
+        return Arrays.asList(
+                        defaultBranch,
+                        rules.approvalCount(),
+                        rules.requiredChecks().stream()
+                                .map(BranchRules.RequiredCheck::name)
+                                .toList(),
+                        blocksOnReviewRequests,
+                        approvers,
+                        usesDependencies,
+                        unsupportedRules)
+                .toString();
     }
 
     /** Returns whether {@code writer} is known to be a permitted approver. Members of permitted teams are not known. */

@@ -79,6 +79,10 @@ final class GiteaWriters {
                 assigneesMaxAge);
     }
 
+    Set<String> getAssignees() {
+        return assignees.get();
+    }
+
     /** Returns whether the user of {@code labelEvent}, which is in the {@code timeline} of {@code pull}, may write code. */
     boolean canWrite(JsonNode pull, GiteaTimeline timeline, JsonNode labelEvent) {
         String user = labelEvent.at("/user/login").asText();

@@ -121,6 +121,11 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
+    public Optional<String> readSettingsVersion() {
+        return Optional.empty();
+    }
+
+    @Override
     public Map<Long, PullRequest> readPullRequests(List<Long> numbers) {
         return Lists.partition(numbers, getReadLimits().batchSize()).stream()
                 .flatMap(batch -> readBatch(batch).stream())

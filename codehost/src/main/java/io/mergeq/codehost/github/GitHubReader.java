@@ -129,6 +129,7 @@ final class GitHubReader {
 
         return new PullRequest(
                 pull.path("number").asLong(),
+                /* version= */ "",
                 pull.path("url").asText(),
                 pull.path("title").asText(),
                 isOpen(pull),

@@ -7,6 +7,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -76,6 +77,10 @@ final class Reconciler {
         return pullRequest == null
                 ? Outcome.FINISHED
                 : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt), latest);
+    }
+
+    Optional<Instant> findShownEstimate(long number) {
+        return reporter.findShownEstimate(number);
     }
 
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */

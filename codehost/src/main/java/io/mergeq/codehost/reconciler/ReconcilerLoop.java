@@ -1,5 +1,6 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
@@ -10,16 +11,16 @@ import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.loop.Backoff;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,14 +29,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when each pull request is reconciled, during one term of a leader. It keeps nothing that a new leader needs.
  *
- * <p>A pull request is read at once after a webhook, a verdict, or a difference in the polled list of labelled pull requests.
- * That list does not reflect checks, so a waiting pull request is also read at every poll, and a queued one less often.
+ * <p>A pull request is read after a webhook, a verdict, or a change that {@link HostPoller} finds. Timers cover only what no version
+ * shows: a check or a dependency for which it waits, and an estimate that has expired. Their delays grow while nothing changes.
  */
 public final class ReconcilerLoop implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReconcilerLoop.class);
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
-    private static final int POLLS_PER_QUEUED_READ = 6;
+    private static final Duration MAX_WEBHOOK_GAP = Duration.ofMinutes(10);
+    private static final int AGE_DIVISOR_WITHOUT_WEBHOOKS = 4;
+    private static final int MAX_BACKGROUND_BATCH_COUNT = 6;
     private static final int ACTION_THREAD_COUNT = 32;
 
     /** The verdicts that an earlier leader may have left unpublished. It is the size of the largest push. */
@@ -46,7 +49,7 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final PullRequestQueue queue;
     private final Duration pollInterval;
     private final Reconciler reconciler;
-    private final WorkQueue work = new WorkQueue();
+    private final WorkQueue work;
     private final ThreadFactory threadFactory = new ThreadFactoryBuilder()
             .setNameFormat("mergeq-code-host-%d")
             .setDaemon(true)
@@ -55,12 +58,10 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final ExecutorService actionThreads = Executors.newFixedThreadPool(ACTION_THREAD_COUNT, threadFactory);
     private final RateLimiter warningLimiter = RateLimiter.create(0.2);
 
-    /** The latest state of each pull request that is not finished. */
-    private final Map<Long, PullRequest> trackedPullRequests = new ConcurrentHashMap<>();
-
+    private final TrackedPullRequests tracked = new TrackedPullRequests();
     private final Set<Long> queuedNumbers = ConcurrentHashMap.newKeySet();
     private final Map<Long, Backoff> backoffs = new ConcurrentHashMap<>();
-    private Map<Long, String> listedVersions = Map.of();
+    private volatile Instant latestHintTime = Instant.MIN;
     private boolean verdictsRecovered;
 
     private interface Step {
@@ -73,22 +74,27 @@ public final class ReconcilerLoop implements AutoCloseable {
         this.queue = queue;
         this.pollInterval = config.pollInterval();
         this.reconciler = new Reconciler(host, queue, config);
+        this.work =
+                new WorkQueue(MAX_BACKGROUND_BATCH_COUNT * host.getReadLimits().batchSize());
     }
 
     public static ReconcilerLoop start(
             CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
         ReconcilerLoop loop = new ReconcilerLoop(host, reader, queue, config);
-        loop.repeatStep(loop::pollQueue, QUEUE_POLL_INTERVAL);
-        loop.repeatStep(loop::pollHost, config.pollInterval());
+        loop.repeatStep(loop::pollQueue, () -> QUEUE_POLL_INTERVAL);
+        HostPoller poller = new HostPoller(host, loop.work, loop.tracked, loop.queuedNumbers, config.pollInterval());
+        loop.repeatStep(poller::pollVersions, poller::getPollDelay);
+        loop.repeatStep(poller::sweepPullRequests, loop::getSweepInterval);
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
-            loop.repeatStep(loop::readBatch, host.getReadLimits().minInterval());
+            loop.repeatStep(loop::readBatch, host.getReadLimits()::minInterval);
         }
         return loop;
     }
 
     /** Schedules the pull requests that {@code hint} concerns. It does not block. */
     public void acceptHint(WebhookHint hint) {
-        if (hint.mayBeLabelled() || trackedPullRequests.containsKey(hint.number())) {
+        latestHintTime = Instant.now();
+        if (hint.mayBeLabelled() || tracked.findPullRequest(hint.number()).isPresent()) {
             scheduleNow(hint.number());
         }
         if (!hint.commit().isEmpty()) {
@@ -102,7 +108,7 @@ public final class ReconcilerLoop implements AutoCloseable {
         actionThreads.shutdownNow();
     }
 
-    private void repeatStep(Step step, Duration interval) {
+    private void repeatStep(Step step, Supplier<Duration> interval) {
         loopThreads.execute(() -> {
             try {
                 while (!loopThreads.isShutdown()) {
@@ -111,23 +117,12 @@ public final class ReconcilerLoop implements AutoCloseable {
                     } catch (RuntimeException e) {
                         logFailure(e);
                     }
-                    Thread.sleep(interval.toMillis());
+                    Thread.sleep(interval.get().toMillis());
                 }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
         });
-    }
-
-    private void pollHost() {
-        Map<Long, String> versions = host.listLabelledVersions();
-        for (long number : new TreeSet<>(Sets.union(versions.keySet(), listedVersions.keySet()))) {
-            boolean changed = !Objects.equals(versions.get(number), listedVersions.get(number));
-            if (trackedPullRequests.containsKey(number) ? changed : versions.containsKey(number)) {
-                scheduleNow(number);
-            }
-        }
-        listedVersions = versions;
     }
 
     private void pollQueue() {
@@ -137,10 +132,10 @@ public final class ReconcilerLoop implements AutoCloseable {
                 .collect(Collectors.toSet());
         queuedNumbers.addAll(pendingNumbers);
         queuedNumbers.removeAll(Sets.difference(expectedNumbers, pendingNumbers));
-        Sets.difference(expectedNumbers, pendingNumbers).forEach(this::scheduleNow);
+        Sets.difference(expectedNumbers, pendingNumbers).forEach(work::scheduleBulkNumber);
         // These are delayed so that after a failover, new labels do not wait for them.
         Sets.difference(pendingNumbers, expectedNumbers).stream()
-                .filter(number -> !trackedPullRequests.containsKey(number))
+                .filter(number -> tracked.findPullRequest(number).isEmpty())
                 .forEach(number -> work.scheduleNumber(number, MIN_RETRY_DELAY));
         // The check before landing does not retry these, so their changes wait for this loop.
         Sets.difference(reader.getUnreadableNumbers(), backoffs.keySet())
@@ -163,7 +158,7 @@ public final class ReconcilerLoop implements AutoCloseable {
             numbers.forEach(number -> scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE));
             throw e;
         }
-        trackedPullRequests.putAll(result.pullRequests());
+        result.pullRequests().values().forEach(tracked::recordRead);
         for (long number : numbers) {
             if (result.failedNumbers().contains(number)) {
                 scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE);
@@ -195,25 +190,50 @@ public final class ReconcilerLoop implements AutoCloseable {
             backoffs.remove(number);
         }
         switch (outcome) {
-            case WAITING -> work.scheduleNumber(number, pollInterval);
+            case WAITING -> scheduleWaitingRead(number);
             case QUEUED -> {
                 queuedNumbers.add(number);
-                work.scheduleNumber(number, pollInterval.multipliedBy(POLLS_PER_QUEUED_READ));
+                scheduleEstimateRead(number);
             }
             case INCOMPLETE -> {
                 Backoff backoff = backoffs.computeIfAbsent(
                         number, unused -> new Backoff(MIN_RETRY_DELAY.toMillis(), pollInterval.toMillis()));
                 work.scheduleNumber(number, Duration.ofMillis(backoff.takeDelayMs()));
             }
-            case FINISHED -> trackedPullRequests.remove(number);
+            case FINISHED -> tracked.removeNumber(number);
         }
         work.releaseNumber(number);
     }
 
+    private void scheduleWaitingRead(long number) {
+        if (tracked.findPullRequest(number)
+                .filter(pullRequest -> pullRequest.requirements().needsNewVersion())
+                .isPresent()) {
+            return;
+        }
+        Duration age = tracked.getVersionAge(number);
+        boolean receivesWebhooks = latestHintTime.isAfter(Instant.now().minus(MAX_WEBHOOK_GAP));
+        work.scheduleNumber(
+                number,
+                receivesWebhooks
+                        ? Comparators.max(getSweepInterval(), age)
+                        : Comparators.max(pollInterval, age.dividedBy(AGE_DIVISOR_WITHOUT_WEBHOOKS)));
+    }
+
+    private void scheduleEstimateRead(long number) {
+        Duration minDelay = Comparators.max(getSweepInterval(), tracked.getVersionAge(number));
+        reconciler
+                .findShownEstimate(number)
+                .ifPresent(time ->
+                        work.scheduleNumber(number, Comparators.max(minDelay, Duration.between(Instant.now(), time))));
+    }
+
+    private Duration getSweepInterval() {
+        return pollInterval.multipliedBy(HostPoller.POLLS_PER_SWEEP);
+    }
+
     private void scheduleMatching(Predicate<PullRequest> predicate) {
-        trackedPullRequests.values().stream()
-                .filter(predicate)
-                .forEach(pullRequest -> scheduleNow(pullRequest.number()));
+        tracked.listNumbers(predicate).forEach(this::scheduleNow);
     }
 
     private void scheduleNow(long number) {

@@ -25,16 +25,18 @@ final class StatusReporter {
             DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     private static final String WAITING_PREFIX = "Not queued yet: ";
-    private static final Duration WAITING_REASON_RETENTION = Duration.ofDays(1);
+    private static final Duration CACHE_RETENTION = Duration.ofDays(1);
 
     private final CodeHost host;
     private final PullRequestQueue queue;
     private final CodeHostConfig config;
 
     /** A status belongs to a commit. Without this, two waiting pull requests with one head would overwrite it at every poll. */
-    private final Cache<Long, String> waitingReasonsByNumber = CacheBuilder.newBuilder()
-            .expireAfterAccess(WAITING_REASON_RETENTION)
-            .build();
+    private final Cache<Long, String> waitingReasonsByNumber =
+            CacheBuilder.newBuilder().expireAfterAccess(CACHE_RETENTION).build();
+
+    private final Cache<Long, Instant> estimatesByNumber =
+            CacheBuilder.newBuilder().expireAfterAccess(CACHE_RETENTION).build();
 
     StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
         this.host = host;
@@ -73,8 +75,18 @@ final class StatusReporter {
         }
         PullRequestQueue.Progress progress = queue.readProgress(id);
         Instant landTime = progress.expectedLandTime();
-        String estimate = landTime == null ? "" : ", expected to land by " + formatEstimate(landTime);
+        String estimate = "";
+        if (landTime != null) {
+            Instant shownTime = roundEstimate(landTime);
+            estimatesByNumber.put(pullRequest.number(), shownTime);
+            estimate = ", expected to land by " + TIME_FORMAT.format(shownTime);
+        }
         writeStatus(pullRequest, CommitStatus.State.PENDING, "Queued" + estimate + ". " + progress.summary(), url);
+    }
+
+    /** Returns the latest time of landing that this reporter has shown on pull request {@code number}. */
+    Optional<Instant> findShownEstimate(long number) {
+        return Optional.ofNullable(estimatesByNumber.getIfPresent(number));
     }
 
     /** Shows the verdict of {@code entry}, unless the head has moved to a commit to which it does not apply. */
@@ -115,9 +127,8 @@ final class StatusReporter {
     }
 
     /** Rounds up, so that a small change of the estimate causes no write. */
-    private static String formatEstimate(Instant time) {
-        return TIME_FORMAT.format(
-                Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S));
+    private static Instant roundEstimate(Instant time) {
+        return Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S);
     }
 
     private String formatChangeUrl(ChangeId id) {

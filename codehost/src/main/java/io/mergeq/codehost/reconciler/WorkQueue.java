@@ -18,21 +18,47 @@ import java.util.concurrent.TimeUnit;
  * Thread-safe.
  */
 final class WorkQueue {
-    /** Immediate items precede all others, however overdue those are. */
-    private record Item(boolean delayed, long dueAtNs, long number) {}
+    /** An item precedes all those of a later constant, however overdue they are. */
+    private enum Priority {
+        IMMEDIATE,
+        BULK,
+        DELAYED
+    }
 
-    private static final Comparator<Item> ORDER =
-            Comparator.comparing(Item::delayed).thenComparingLong(Item::dueAtNs).thenComparingLong(Item::number);
+    private record Item(Priority priority, long dueAtNs, long number) {}
 
+    private static final Comparator<Item> ORDER = Comparator.comparing(Item::priority)
+            .thenComparingLong(Item::dueAtNs)
+            .thenComparingLong(Item::number);
+
+    private final int maxBackgroundCount;
     private final Map<Long, Item> itemsByNumber = new HashMap<>();
     private final Set<Long> activeNumbers = new HashSet<>();
+
+    /** The active numbers that were not immediate. */
+    private final Set<Long> backgroundNumbers = new HashSet<>();
 
     /** The items whose numbers are not active. */
     private final NavigableSet<Item> availableItems = new TreeSet<>(ORDER);
 
+    /** At most {@code maxBackgroundCount} numbers that were not immediate are active, so that immediate ones find the host idle. */
+    WorkQueue(int maxBackgroundCount) {
+        this.maxBackgroundCount = maxBackgroundCount;
+    }
+
     /** Makes {@code number} due after {@code delay}, unless it is due earlier. */
-    synchronized void scheduleNumber(long number, Duration delay) {
-        Item item = new Item(!delay.isZero(), System.nanoTime() + delay.toNanos(), number);
+    void scheduleNumber(long number, Duration delay) {
+        addItem(new Item(
+                delay.isZero() ? Priority.IMMEDIATE : Priority.DELAYED, System.nanoTime() + delay.toNanos(), number));
+    }
+
+    /** Makes {@code number} due now, but after the immediate numbers. It is for work that comes in large groups. */
+    void scheduleBulkNumber(long number) {
+        addItem(new Item(Priority.BULK, System.nanoTime(), number));
+    }
+
+    private synchronized void addItem(Item item) {
+        long number = item.number();
         Item previous = itemsByNumber.get(number);
         if (previous != null) {
             if (ORDER.compare(previous, item) <= 0) {
@@ -54,7 +80,11 @@ final class WorkQueue {
         }
         List<Long> numbers = new ArrayList<>();
         while (numbers.size() < maxCount && computeDelayNs() <= 0) {
-            long number = Objects.requireNonNull(availableItems.pollFirst()).number();
+            Item item = Objects.requireNonNull(availableItems.pollFirst());
+            long number = item.number();
+            if (item.priority() != Priority.IMMEDIATE) {
+                backgroundNumbers.add(number);
+            }
             itemsByNumber.remove(number);
             activeNumbers.add(number);
             numbers.add(number);
@@ -64,15 +94,18 @@ final class WorkQueue {
 
     synchronized void releaseNumber(long number) {
         activeNumbers.remove(number);
+        backgroundNumbers.remove(number);
         Item item = itemsByNumber.get(number);
         if (item != null) {
             availableItems.add(item);
-            notifyAll();
         }
+        notifyAll();
     }
 
     private long computeDelayNs() {
         return availableItems.isEmpty()
+                        || (availableItems.first().priority() != Priority.IMMEDIATE
+                                && backgroundNumbers.size() >= maxBackgroundCount)
                 ? Long.MAX_VALUE
                 : availableItems.first().dueAtNs() - System.nanoTime();
     }

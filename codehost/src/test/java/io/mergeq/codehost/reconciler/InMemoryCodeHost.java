@@ -66,9 +66,14 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public Map<Long, String> listLabelledVersions() {
-        return Maps.transformValues(
+        return Map.copyOf(Maps.transformValues(
                 Maps.filterValues(statesByNumber, state -> state.open && state.labelEvent != null),
-                state -> state.headCommit);
+                state -> state.headCommit));
+    }
+
+    @Override
+    public Optional<String> readSettingsVersion() {
+        return Optional.of(unsupportedRules.toString());
     }
 
     @Override
@@ -89,6 +94,7 @@ final class InMemoryCodeHost implements CodeHost {
                 Maps.filterKeys(statesByNumber, numbers::contains),
                 (number, state) -> new PullRequest(
                         number,
+                        state.headCommit,
                         "url",
                         "title",
                         state.open,

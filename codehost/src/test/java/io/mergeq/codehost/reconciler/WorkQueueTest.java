@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WorkQueueTest {
-    private final WorkQueue work = new WorkQueue();
+    private final WorkQueue work = new WorkQueue(2);
 
     @Test
     void immediateNumbersPrecedeOverdueOnesAndRepetitionsAreMerged() throws InterruptedException {
@@ -16,6 +16,19 @@ class WorkQueueTest {
         work.scheduleNumber(3, Duration.ZERO);
         work.scheduleNumber(3, Duration.ofHours(1));
         assertThat(work.takeNumbers(10)).containsExactly(3L, 1L);
+    }
+
+    @Test
+    void bulkNumbersAreLimitedSoThatImmediateOnesDoNotWait() throws InterruptedException {
+        work.scheduleNumber(1, Duration.ofNanos(1));
+        work.scheduleBulkNumber(2);
+        work.scheduleBulkNumber(3);
+        work.scheduleBulkNumber(4);
+        assertThat(work.takeNumbers(10)).containsExactly(2L, 3L);
+        work.scheduleNumber(5, Duration.ZERO);
+        assertThat(work.takeNumbers(10)).containsExactly(5L);
+        work.releaseNumber(2);
+        assertThat(work.takeNumbers(10)).containsExactly(4L);
     }
 
     @Test

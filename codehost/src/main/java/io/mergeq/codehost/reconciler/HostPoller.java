@@ -1,0 +1,123 @@
+package io.mergeq.codehost.reconciler;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.PullRequest;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Schedules the pull requests whose changes no webhook reported. Each of its two steps must run on one thread. */
+final class HostPoller {
+    static final int POLLS_PER_SWEEP = 6;
+
+    private static final int BATCHES_PER_SWEEP = 2;
+
+    /** Webhooks are lost around a failover, so this many of a term's first polls are more frequent. */
+    private static final int INITIAL_POLL_COUNT = 30;
+
+    private static final int INITIAL_POLL_SPEEDUP = 10;
+
+    /** The latest versions in a term's first list, which may be new labels, are read before the others. */
+    private static final int INITIAL_IMMEDIATE_COUNT = 8;
+
+    /** A version may be a time in whole seconds, so a further change within this time can leave it equal. */
+    private static final Duration VERSION_RESOLUTION = Duration.ofSeconds(1);
+
+    private final CodeHost host;
+    private final WorkQueue work;
+    private final TrackedPullRequests tracked;
+    private final Set<Long> queuedNumbers;
+    private final Duration pollInterval;
+    private Map<Long, String> listedVersions = Map.of();
+    private Set<Long> changedNumbers = Set.of();
+    private long pollCount;
+    private Optional<String> settingsVersion = Optional.empty();
+
+    HostPoller(
+            CodeHost host,
+            WorkQueue work,
+            TrackedPullRequests tracked,
+            Set<Long> queuedNumbers,
+            Duration pollInterval) {
+        this.host = host;
+        this.work = work;
+        this.tracked = tracked;
+        this.queuedNumbers = queuedNumbers;
+        this.pollInterval = pollInterval;
+    }
+
+    /** Returns the time until the next call of {@link #pollVersions}. */
+    Duration getPollDelay() {
+        Duration initialDelay = Comparators.max(
+                pollInterval.dividedBy(INITIAL_POLL_SPEEDUP),
+                host.getReadLimits().minInterval());
+        return pollCount > 0 && pollCount < INITIAL_POLL_COUNT
+                ? Comparators.min(pollInterval, initialDelay)
+                : pollInterval;
+    }
+
+    void pollVersions() {
+        List<Long> trackedNumbers = tracked.listNumbers(pullRequest -> true);
+        Map<Long, String> versions = host.listLabelledVersions();
+        // A pull request that a webhook reported may have lost its label before any list held it.
+        trackedNumbers.stream()
+                .filter(number -> !versions.containsKey(number)
+                        && tracked.findPullRequest(number).isPresent())
+                .forEach(number -> work.scheduleNumber(number, Duration.ZERO));
+        // A change that this misses in a queued pull request costs only builds, because of the check before landing.
+        Sets.difference(changedNumbers, queuedNumbers).stream()
+                .filter(number -> tracked.findPullRequest(number).isPresent())
+                .forEach(number -> work.scheduleNumber(number, VERSION_RESOLUTION));
+        changedNumbers = new HashSet<>();
+        if (pollCount++ == 0) {
+            scheduleFirstList(versions);
+        } else {
+            new TreeMap<>(versions).forEach(this::compareVersion);
+        }
+        listedVersions = versions;
+    }
+
+    /** Schedules all pull requests if the settings may have changed, and otherwise a few, for changes that no version shows. */
+    void sweepPullRequests() {
+        Optional<String> version = host.readSettingsVersion();
+        List<Long> numbers = tracked.listNumbers(pullRequest -> true);
+        int count = version.isPresent() && version.equals(settingsVersion)
+                ? BATCHES_PER_SWEEP * host.getReadLimits().batchSize()
+                : numbers.size();
+        Iterables.limit(numbers, count).forEach(number -> work.scheduleNumber(number, VERSION_RESOLUTION));
+        settingsVersion = version;
+    }
+
+    private void scheduleFirstList(Map<Long, String> versions) {
+        List<Long> numbers = versions.entrySet().stream()
+                .filter(entry -> !queuedNumbers.contains(entry.getKey()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
+        numbers.forEach(work::scheduleBulkNumber);
+        for (long number : Iterables.limit(numbers, INITIAL_IMMEDIATE_COUNT)) {
+            work.scheduleNumber(number, Duration.ZERO);
+            changedNumbers.add(number);
+        }
+    }
+
+    private void compareVersion(long number, String version) {
+        Optional<String> readVersion = tracked.findPullRequest(number).map(PullRequest::version);
+        if (!version.equals(listedVersions.get(number))) {
+            changedNumbers.add(number);
+            if (!readVersion.equals(Optional.of(version))) {
+                work.scheduleNumber(number, Duration.ZERO);
+            }
+        } else if (readVersion.isEmpty() && !queuedNumbers.contains(number)) {
+            work.scheduleNumber(number, pollInterval);
+        }
+    }
+}

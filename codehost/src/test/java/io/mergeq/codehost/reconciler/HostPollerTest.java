@@ -1,0 +1,88 @@
+package io.mergeq.codehost.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HostPollerTest {
+    private static final int PULL_REQUEST_COUNT = 100;
+    private static final long SENTINEL = Long.MAX_VALUE;
+
+    private final InMemoryCodeHost host = new InMemoryCodeHost();
+    private final WorkQueue work = new WorkQueue(Integer.MAX_VALUE);
+    private final TrackedPullRequests tracked = new TrackedPullRequests();
+    private final Set<Long> queuedNumbers = new HashSet<>();
+    private final HostPoller poller = new HostPoller(host, work, tracked, queuedNumbers, Duration.ofSeconds(1));
+
+    @BeforeEach
+    void readEveryPullRequest() throws InterruptedException {
+        poller.pollVersions();
+        poller.sweepPullRequests();
+        for (long number = 1; number <= PULL_REQUEST_COUNT; number++) {
+            host.statesByNumber.put(number, new InMemoryCodeHost.State());
+            queuedNumbers.add(number);
+        }
+        assertThat(pollAndRead()).hasSize(PULL_REQUEST_COUNT);
+    }
+
+    @Test
+    void onlyAChangeThatWasNotReadCausesARead() throws InterruptedException {
+        host.statesByNumber.get(1L).headCommit = "reported by a webhook";
+        readPullRequest(1);
+        host.statesByNumber.get(2L).headCommit = "not reported";
+        assertThat(pollAndRead()).containsExactly(2L);
+        assertThat(pollAndRead()).isEmpty();
+    }
+
+    @Test
+    void waitingPullRequestIsReadOnceMoreForAChangeWithinTheSameSecond() throws InterruptedException {
+        queuedNumbers.remove(3L);
+        assertThat(pollAndRead()).containsExactly(3L);
+        assertThat(pollAndRead()).isEmpty();
+    }
+
+    @Test
+    void removalOfALabelThatNoListHeldCausesARead() throws InterruptedException {
+        host.statesByNumber.put(200L, new InMemoryCodeHost.State());
+        readPullRequest(200);
+        host.statesByNumber.get(200L).labelEvent = null;
+        assertThat(pollAndRead()).containsExactly(200L);
+    }
+
+    @Test
+    void sweepReadsTheOldestFewUnlessTheSettingsHaveChanged() throws InterruptedException {
+        poller.sweepPullRequests();
+        assertThat(pollAndRead()).containsExactly(1L, 2L);
+        poller.sweepPullRequests();
+        assertThat(pollAndRead()).containsExactly(3L, 4L);
+        host.unsupportedRules.add("a new rule");
+        poller.sweepPullRequests();
+        assertThat(pollAndRead()).hasSize(PULL_REQUEST_COUNT);
+    }
+
+    /** Polls, and reads everything that is scheduled. The poller uses no longer delay than the sentinel's. */
+    private List<Long> pollAndRead() throws InterruptedException {
+        poller.pollVersions();
+        work.scheduleNumber(SENTINEL, Duration.ofSeconds(1));
+        List<Long> numbers = new ArrayList<>();
+        while (true) {
+            long number = work.takeNumbers(1).get(0);
+            work.releaseNumber(number);
+            if (number == SENTINEL) {
+                return numbers;
+            }
+            readPullRequest(number);
+            numbers.add(number);
+        }
+    }
+
+    private void readPullRequest(long number) {
+        host.readPullRequests(List.of(number)).values().forEach(tracked::recordRead);
+    }
+}
