@@ -122,7 +122,7 @@ public final class Lander {
         }
         if (state.changes().isEmpty()
                 && state.remoteError() == null
-                && Duration.between(polledAt, now).abs().compareTo(POLL_INTERVAL) < 0) {
+                && Duration.between(polledAt, now).abs().compareTo(check.getIdleFetchInterval()) < 0) {
             return StepResult.WAIT_FOR_EVENT;
         }
         String tip = repository.fetchMainline();

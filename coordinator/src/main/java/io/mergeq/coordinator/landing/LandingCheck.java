@@ -3,6 +3,7 @@ package io.mergeq.coordinator.landing;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -13,4 +14,9 @@ public interface LandingCheck {
 
     /** Returns the elements of {@code changes} that must not land now. They stay pending, and are checked again. */
     Set<ChangeId> findBlockedChanges(List<Submission> changes) throws IOException;
+
+    /** Returns the time between fetches of the mainline while nothing can land. They only notice a direct push early. */
+    default Duration getIdleFetchInterval() {
+        return Lander.POLL_INTERVAL;
+    }
 }

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.pullrequests;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.codehost.CodeHost;
@@ -23,6 +24,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.replication.ReplicationStatus;
 import java.io.IOException;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link ReconcilerLoop} while this coordinator leads, and checks pull requests before they land. */
 public final class PullRequestService implements LandingCheck, AutoCloseable {
     private static final long ROLE_POLL_INTERVAL_MS = 100;
+    private static final int POLLS_PER_IDLE_FETCH = 3;
+    private static final Duration MAX_IDLE_FETCH_INTERVAL = Duration.ofSeconds(30);
 
     private final CodeHostConfig config;
     private final CodeHost host;
@@ -87,6 +91,12 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
         } catch (CodeHostException e) {
             throw new IOException("the pull requests cannot be checked before landing: " + e.getMessage(), e);
         }
+    }
+
+    /** The mainline is protected, so direct pushes are rare. */
+    @Override
+    public Duration getIdleFetchInterval() {
+        return Comparators.min(config.pollInterval().multipliedBy(POLLS_PER_IDLE_FETCH), MAX_IDLE_FETCH_INTERVAL);
     }
 
     @Override
