@@ -37,6 +37,7 @@ public final class ReconcilerLoop implements AutoCloseable {
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_WEBHOOK_GAP = Duration.ofMinutes(10);
+    private static final Duration RETARGET_DELAY = Duration.ofSeconds(2);
     private static final int AGE_DIVISOR_WITHOUT_WEBHOOKS = 4;
     private static final int MAX_BACKGROUND_BATCH_COUNT = 6;
     private static final int ACTION_THREAD_COUNT = 32;
@@ -190,7 +191,7 @@ public final class ReconcilerLoop implements AutoCloseable {
             backoffs.remove(number);
         }
         switch (outcome) {
-            case WAITING -> scheduleWaitingRead(number);
+            case WAITING -> tracked.findPullRequest(number).ifPresent(this::scheduleWaitingRead);
             case QUEUED -> {
                 queuedNumbers.add(number);
                 scheduleEstimateRead(number);
@@ -205,13 +206,17 @@ public final class ReconcilerLoop implements AutoCloseable {
         work.releaseNumber(number);
     }
 
-    private void scheduleWaitingRead(long number) {
-        if (tracked.findPullRequest(number)
-                .filter(pullRequest -> pullRequest.requirements().needsNewVersion())
-                .isPresent()) {
+    private void scheduleWaitingRead(PullRequest pullRequest) {
+        long number = pullRequest.number();
+        Duration age = tracked.getVersionAge(number);
+        PullRequest.BaseBranch base = pullRequest.base();
+        // Shortly after a base branch is deleted, Gitea changes the base and sends no webhook.
+        if (!base.isProtected() && (base.commit().isEmpty() || age.compareTo(RETARGET_DELAY) < 0)) {
+            work.scheduleNumber(number, Comparators.max(RETARGET_DELAY, age));
+        }
+        if (pullRequest.requirements().needsNewVersion()) {
             return;
         }
-        Duration age = tracked.getVersionAge(number);
         boolean receivesWebhooks = latestHintTime.isAfter(Instant.now().minus(MAX_WEBHOOK_GAP));
         work.scheduleNumber(
                 number,
