@@ -1,0 +1,45 @@
+# Sending the code host requests only for what has changed
+
+## The problem
+
+Every poll listed all labelled pull requests, 50 a page. A waiting one was read at every poll and a queued one at every sixth, with 4 requests each. For 850 queued that is
+850 × 4 × 60 + 18 × 360 = 210,000 requests an hour, before the writes of changed statuses. An earlier run saw 258,000. A repetition on 5 shared cores never became idle: with about 470
+queued, Gitea answered 148,000 an hour and the cores were saturated. Verdicts and new labels also shared one first-in, first-out queue, so a label waited for a whole group's merges.
+
+The benchmark's request log showed a further cause. The lander fetched the mainline every second, which is 6,500 git requests an hour.
+
+## The lower bound
+
+Gitea has no request that reads several objects.
+
+| Step | Requests |
+| --- | --- |
+| Admission: the pull request, its reviews, timeline and checks, and one status | 5 |
+| The check before landing | 4 |
+| Completion: the pull request, its status, its children, the head once more, the merge and one status | 6 |
+| Branch rules and writers, at most 2 s old | 4 per 2 s of activity, so up to 8 |
+| Idle, per hour: 360 polls, and 60 sweeps of 4 + 2 × 4 | 1,080, and 240 for git |
+
+## Options
+
+Only the chosen options were built, and their gains were measured together. The figures for single options are computed.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What does a poll list? | `issues?since=`, one request. It saves 16 of 17 pages. The cursor is the header `Date` minus 20 s | The newest `updated_at` as the cursor lists the last burst again at every poll. The local clock can be ahead of Gitea's |
+| When is a queued pull request read? | When its version changes, its estimate expires, or it lands. This saves about 200,000 an hour at 850 | A longer period still grows with the queue |
+| One that lacks approvals? | Only when its version changes, and once more, because versions are whole seconds. This saves 1,440 an hour for each | |
+| One that waits for a check? | With a delay that grows with its age. A check does not change `updated_at` | A fixed budget per poll takes 50 minutes to reach each of 300 |
+| Edited rules and permissions? | One version of the settings every sixth poll. A difference causes a read of everything | Caching them longer for admission would withdraw every change after the default branch is renamed |
+| A group's merges? | At most 6 at once, after immediate work | A separate pool needs a second exclusion by number |
+| Webhooks lost in a failover? | A term's first 30 polls are ten times as frequent | |
+| Idle fetches of the mainline? | Every third poll. Each landing still fetches first | A push webhook needs `connect` to be run again |
+| The check before landing? | Unchanged, but 8 reads stay in flight instead of running in batches of 8 | Skipping the reviews for an unchanged version would make safety depend on `updated_at` |
+
+GitHub has no version of its settings, so all its labelled pull requests are still read at every sixth poll, 25 to a query.
+
+## What failed
+
+- `GiteaIT` hung with a poll interval of an hour. After a base branch is deleted, Gitea changes the child's base a moment later and sends no webhook, and the only read fell between the two.
+  A waiting stacked pull request is now read again after 2 s, and repeatedly while its base is missing.
+- Opening a pull request took 0.65 s and pushing 850 branches 89 s, because each git hook starts a Gitea process. The benchmark disables the hooks that do nothing in those steps: 0.3 s and 2 s.
