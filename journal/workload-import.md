@@ -58,6 +58,7 @@ Directories hide the nesting that makes real queues hard, so the import can read
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | trinodb/trino f7cd6c16f99 | 111 | 74 | 6.3% | 0.76% | 0.86% | 3.5% | 44.1 |
 | apache/shardingsphere 5bd414449bc | 448 | 129 | 7.1% | 0.82% | 1.03% | 4.4% | 43.1 |
+| netty/netty 5d67df637d | 65 | 43 | 5.7% | 0.53% | 0.91% | 2.8% | 41.7 |
 | babel/babel ee1ab716b9 | 160 | 132 | 8.0% | 0.61% | 0.68% | 5.1% | 43.1 |
 | jestjs/jest fcf9f06f8c (4.4 hours) | 70 | 49 | 5.7% | 0.41% | 0.54% | 2.9% | 42.7 |
 | `mixed` | 800 to 3,250 | 11 | 3.1% | 1.00% | 0.82% | 1.3% | 40.9 |

@@ -1,0 +1,30 @@
+# Hints from the errors of a build
+
+A failure that revealed its cause would lower p99 on `mixed` by a quarter. Compilers name files, so a build may report them.
+
+## Where the matching runs
+The worker has the commits, so it matches, and only up to 8 change ids are replicated. Replicating the paths would put up to 64 KiB
+per failure in the log. A coordinator of release 0.3 does not decode the field, so the state machine drops it below rules version 3.
+Changes that landed before the build are not matched: the planner cannot act on them, and it would need a walk of the mainline.
+
+## Ranking
+`benchmarks/run hints` plants 8 kinds of compile error among 12 pending changes, in three orders. The project is generated.
+
+1. **Lines and files.** `git blame` finds the change that wrote a named line, and the recipe turns the classes in a message into
+   file names. In the 7 trials that were run, the first hint was planted every time, but the other change of the pair was missing
+   in 2 and last of 6 in 1. For a changed return type or a new checked exception, javac names no declaration.
+2. **Also identifiers.** `git log -G` finds the changes that edited an identifier of the named line. The other changes of the
+   benchmark were made to use the same names, because the search would otherwise have had no false matches. The two versions
+   therefore have no paired comparison. This one was kept.
+
+| Conflict | Trials | First hint is planted | The planted changes come first | All are among the hints |
+| --- | --- | --- | --- | --- |
+| Between two pending changes | 16 | 16 | 12 | 15 |
+| Between a pending change and the mainline | 8 | 4 | 4 | 6 |
+
+The 16 ran on a cluster, at about a minute each on four cores, most of it for the builds that pass before the failure. That run was
+stopped there. The other 8 ran as one build each on a worker, with the planted change as the head.
+
+In a pair, the first hint is the change that added the use, whether it is the earlier or the later one. The misses are declarations
+whose file or identifier several other changes edit too. Searching only removed lines should separate those, and is untried.
+Hints after the second are mostly wrong.
