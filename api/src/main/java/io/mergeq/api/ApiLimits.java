@@ -12,6 +12,7 @@ public final class ApiLimits {
     public static final int MAX_REQUESTS_IN_FLIGHT = 256;
     public static final int MAX_READS_IN_FLIGHT = 40_000;
     public static final int MAX_LONG_POLLS = 20_000;
+    public static final int MAX_LOG_READS_IN_FLIGHT = 5_000;
     public static final int MAX_EVENT_STREAMS = 2_000;
     public static final int MAX_CHANGE_PAGE_SIZE = 1_000;
     public static final int MAX_EVENT_PAGE_SIZE = 10_000;

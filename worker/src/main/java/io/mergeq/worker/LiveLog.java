@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the coordinators' requests for the log of one running build, on a stream to each. Thread-safe. */
@@ -21,11 +21,11 @@ final class LiveLog {
             CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
 
     private final BuildId build;
-    private final Supplier<byte[]> reader;
+    private final LongFunction<LogChunk> reader;
     private final Context.CancellableContext streams = Context.ROOT.withCancellation();
     private byte @Nullable [] finalContent;
 
-    LiveLog(BuildId build, Supplier<byte[]> reader) {
+    LiveLog(BuildId build, LongFunction<LogChunk> reader) {
         this.build = build;
         this.reader = reader;
     }
@@ -47,8 +47,7 @@ final class LiveLog {
     }
 
     private synchronized LiveLogMessage readChunk(long offset) {
-        LogChunk chunk =
-                LogChunk.fromLog(finalContent == null ? reader.get() : finalContent, offset, finalContent != null);
+        LogChunk chunk = finalContent == null ? reader.apply(offset) : LogChunk.fromLog(finalContent, offset, true);
         return LiveLogMessage.newBuilder()
                 .setChunk(LiveLogMessage.Chunk.newBuilder()
                         .setContent(chunk.content())

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.protocol.logs.BuildLogProto;
+import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;
 import io.mergeq.worker.command.BuildLogSink;
@@ -18,7 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +45,7 @@ final class LogUploader implements BuildLogSink, Closeable {
     }
 
     @Override
-    public void openLog(BuildId build, Supplier<byte[]> reader) {
+    public void openLog(BuildId build, LongFunction<LogChunk> reader) {
         LiveLog liveLog = new LiveLog(build, reader);
         liveLogs.put(build, liveLog);
         channels.forEach(liveLog::openStream);

@@ -7,7 +7,8 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.auth.Authenticator;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Registers JSON routes behind authentication and the limits on concurrent requests. */
@@ -52,17 +53,11 @@ final class ApiRouter {
         routes.get(path, context -> serveRequest(context, handler, blockingReads));
     }
 
-    /** Adds a route with large responses, of which at most {@code maxCount} are in the heap, however slow the clients. */
-    void addLargeGet(String path, int maxCount, Handler handler) {
-        RequestLimit limit = new RequestLimit(maxCount, "requests for " + path);
+    /** Adds a route whose {@code handler} returns at once, with a future that completes when it has written the response. */
+    void addAsyncGet(String path, BiFunction<ApiCall, Context, CompletableFuture<Void>> handler) {
         routes.get(path, context -> {
-            limit.acquirePermit();
-            try {
-                serveRequest(context, handler, blockingReads);
-                Objects.requireNonNull(context.resultInputStream()).transferTo(context.outputStream());
-            } finally {
-                limit.releasePermit();
-            }
+            ApiCall call = authenticateCall(context);
+            context.future(() -> handler.apply(call, context));
         });
     }
 

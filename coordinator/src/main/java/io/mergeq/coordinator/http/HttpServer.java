@@ -37,6 +37,7 @@ public final class HttpServer implements AutoCloseable {
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
     private final ReadExecutor reads;
+    private final BuildLogRoutes logRoutes;
     private final Javalin javalin;
 
     private HttpServer(
@@ -50,10 +51,11 @@ public final class HttpServer implements AutoCloseable {
         reads = new ReadExecutor(service);
         monitor = QueueMonitor.start(service, Clock.systemUTC());
         eventStreams = new EventStreamRoutes(new EventRoutes(service, watcher), reads);
+        logRoutes = new BuildLogRoutes(logs);
         javalin = Javalin.create(settings -> {
             ServerSettings.configureServer(settings, config);
             WebPage.registerFiles(settings);
-            registerRoutes(settings.routes, config, service, members, logs, revocations, repository);
+            registerRoutes(settings.routes, config, service, members, revocations, repository);
         });
     }
 
@@ -97,6 +99,7 @@ public final class HttpServer implements AutoCloseable {
         monitor.close();
         watcher.close();
         reads.close();
+        logRoutes.close();
     }
 
     private void registerRoutes(
@@ -104,7 +107,6 @@ public final class HttpServer implements AutoCloseable {
             CoordinatorConfig config,
             QueueService service,
             MembershipService members,
-            BuildLogReader logs,
             SessionRevocations revocations,
             Optional<RepositoryServices> repository) {
         Clock clock = Clock.systemUTC();
@@ -145,7 +147,7 @@ public final class HttpServer implements AutoCloseable {
         new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, outcomes, clock)).registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
-        new BuildLogRoutes(logs).registerRoutes(router);
+        logRoutes.registerRoutes(router);
         var statistics = reads.shareRead("statistics", new StatisticsReporter(service, outcomes)::computeStatistics);
         router.addRead("/v1/statistics", call -> statistics.get());
 

@@ -31,7 +31,7 @@ final class ReadExecutor implements AutoCloseable {
     /** The client of a read that has waited longer has probably given up. */
     private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(5);
     /** A larger response may not fit the socket's buffer, so that its write blocks on a slow client. */
-    private static final int MAX_SMALL_RESPONSE_BYTES = 32 << 10;
+    static final int MAX_SMALL_RESPONSE_BYTES = 32 << 10;
 
     private final ExecutorService readThreads =
             Executors.newFixedThreadPool(THREAD_COUNT, task -> new Thread(task, "http-read"));
@@ -73,17 +73,21 @@ final class ReadExecutor implements AutoCloseable {
     }
 
     <T> CompletableFuture<T> runLocalRead(Supplier<T> read) {
-        long deadlineNanos = System.nanoTime() + MAX_QUEUE_TIME.toNanos();
+        long startNanos = System.nanoTime();
         return CompletableFuture.supplyAsync(
                 () -> {
-                    if (System.nanoTime() - deadlineNanos > 0) {
-                        throw new ApiException(
-                                ErrorCode.OVERLOADED,
-                                "the read waited for more than " + MAX_QUEUE_TIME.toMillis() + " ms behind others");
-                    }
+                    checkQueueTime(startNanos, MAX_QUEUE_TIME);
                     return read.get();
                 },
                 readThreads);
+    }
+
+    /** Refuses a read that has waited since {@code startNanos} for longer than {@code maxTime}. */
+    static void checkQueueTime(long startNanos, Duration maxTime) {
+        if (System.nanoTime() - startNanos > maxTime.toNanos()) {
+            throw new ApiException(
+                    ErrorCode.OVERLOADED, "the read waited for more than " + maxTime.toMillis() + " ms behind others");
+        }
     }
 
     /** Responds with the result of {@code read}: a body, a {@link LongPoll}, or a future of either. */

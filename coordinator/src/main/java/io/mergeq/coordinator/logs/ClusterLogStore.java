@@ -34,6 +34,7 @@ public final class ClusterLogStore implements BuildLogReader {
     private final LiveLogEndpoint liveLogs;
     private final LocalLogStore localStore;
     private final NodeTransport transport;
+    private final StoredLogCache storedLogs = new StoredLogCache(this::findStoredLog);
 
     private ClusterLogStore(
             QueueService service, LiveLogEndpoint liveLogs, LocalLogStore localStore, NodeTransport transport) {
@@ -73,9 +74,12 @@ public final class ClusterLogStore implements BuildLogReader {
         if (liveChunk.isPresent()) {
             return liveChunk;
         }
+        return storedLogs.findLog(build).map(log -> LogChunk.fromLog(log, offset, true));
+    }
+
+    private Optional<byte[]> findStoredLog(BuildId build) throws IOException {
         Optional<byte[]> localCopy = localStore.findLog(build);
-        return (localCopy.isPresent() ? localCopy : findPeerCopy(build))
-                .map(log -> LogChunk.fromLog(log, offset, true));
+        return localCopy.isPresent() ? localCopy : findPeerCopy(build);
     }
 
     /** Returns false for a simulated build, which never has a log. */

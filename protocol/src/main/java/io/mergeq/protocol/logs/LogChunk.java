@@ -1,6 +1,7 @@
 package io.mergeq.protocol.logs;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,9 +26,12 @@ public record LogChunk(ByteString content, long nextOffset, boolean complete) {
         return ByteString.copyFromUtf8("\nmergeq: " + omittedBytes + " bytes omitted\n");
     }
 
-    /** Returns what follows {@code offset} in {@code log}. A chunk of an incomplete log never ends inside a character. */
+    /**
+     * Returns what follows {@code offset} in {@code log}, which the chunk shares and the caller must not modify. A chunk of
+     * an incomplete log never ends inside a character.
+     */
     public static LogChunk fromLog(byte[] log, long offset, boolean complete) {
-        ByteString bytes = ByteString.copyFrom(log);
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(log);
         int end = complete ? log.length : findLastCharacterEnd(log);
         int tailStart = log.length - TAIL_BYTES;
         Matcher note = OMISSION_NOTE.matcher(
@@ -43,6 +47,11 @@ public record LogChunk(ByteString content, long nextOffset, boolean complete) {
                         .concat(formatOmissionNote(tailOffset - Math.max(offset, HEAD_BYTES)))
                         .concat(tail);
         return new LogChunk(content, tailOffset + tail.size(), complete);
+    }
+
+    /** Returns this chunk for a log that has {@code byteCount} further bytes at its start. */
+    public LogChunk shiftOffset(long byteCount) {
+        return new LogChunk(content, nextOffset + byteCount, complete);
     }
 
     /** In UTF-8, the number of leading one bits of a sequence's first byte is the sequence's length. */

@@ -2,8 +2,8 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.mergeq.protocol.logs.LogChunk;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * error loses the log and does not disturb the build. Thread-safe.
  */
 final class BoundedLog extends OutputStream {
+    private static final int MAX_INCOMPLETE_CHARACTER_BYTES = 3;
+
     private final RandomAccessFile file;
     private final int headBytes;
     private final int tailBytes;
@@ -46,9 +48,7 @@ final class BoundedLog extends OutputStream {
     public synchronized void write(byte[] bytes, int offset, int length) {
         try {
             for (int copied = 0; copied < length; ) {
-                int position = getWritePosition();
-                int count = Math.min(length - copied, headBytes + tailBytes - position);
-                file.seek(position);
+                int count = seekToOffset(writtenBytes, length - copied);
                 file.write(bytes, offset + copied, count);
                 copied += count;
                 writtenBytes += count;
@@ -61,23 +61,22 @@ final class BoundedLog extends OutputStream {
 
     /** Returns the output, with a line in place of the omitted bytes. */
     synchronized byte[] readContent() throws IOException {
-        if (writeError != null) {
-            throw writeError;
-        }
-        byte[] stored = new byte[(int) Math.min(writtenBytes, headBytes + tailBytes)];
-        file.seek(0);
-        file.readFully(stored);
-        if (writtenBytes == stored.length) {
-            return stored;
-        }
-        int oldestPosition = getWritePosition();
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        content.write(stored, 0, headBytes);
-        content.writeBytes(
-                LogChunk.formatOmissionNote(writtenBytes - stored.length).toByteArray());
-        content.write(stored, oldestPosition, stored.length - oldestPosition);
-        content.write(stored, headBytes, oldestPosition - headBytes);
-        return content.toByteArray();
+        long omittedBytes = countOmittedBytes();
+        return omittedBytes == 0
+                ? readRange(0, writtenBytes)
+                : Bytes.concat(
+                        readRange(0, headBytes),
+                        LogChunk.formatOmissionNote(omittedBytes).toByteArray(),
+                        readRange(headBytes + omittedBytes, writtenBytes));
+    }
+
+    /** Returns the output from {@code offset} on. It reads no earlier bytes, unless some after {@code offset} are omitted. */
+    synchronized LogChunk readChunk(long offset) throws IOException {
+        long start = Math.max(0, Math.min(offset, writtenBytes - MAX_INCOMPLETE_CHARACTER_BYTES));
+        return countOmittedBytes() > 0 && start < writtenBytes - tailBytes
+                ? LogChunk.fromLog(readContent(), offset, false)
+                : LogChunk.fromLog(readRange(start, writtenBytes), offset - start, false)
+                        .shiftOffset(start);
     }
 
     @Override
@@ -85,7 +84,27 @@ final class BoundedLog extends OutputStream {
         file.close();
     }
 
-    private int getWritePosition() {
-        return (int) (writtenBytes < headBytes ? writtenBytes : headBytes + (writtenBytes - headBytes) % tailBytes);
+    private byte[] readRange(long start, long end) throws IOException {
+        if (writeError != null) {
+            throw writeError;
+        }
+        byte[] bytes = new byte[(int) (end - start)];
+        for (int copied = 0; copied < bytes.length; ) {
+            int count = seekToOffset(start + copied, bytes.length - copied);
+            file.readFully(bytes, copied, count);
+            copied += count;
+        }
+        return bytes;
+    }
+
+    private long countOmittedBytes() {
+        return Math.max(0, writtenBytes - headBytes - tailBytes);
+    }
+
+    /** Moves to {@code offset} in the output, and returns how many of {@code length} bytes precede the end of the file. */
+    private int seekToOffset(long offset, int length) throws IOException {
+        int position = (int) (offset < headBytes ? offset : headBytes + (offset - headBytes) % tailBytes);
+        file.seek(position);
+        return Math.min(length, headBytes + tailBytes - position);
     }
 }

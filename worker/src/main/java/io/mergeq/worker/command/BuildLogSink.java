@@ -2,13 +2,14 @@ package io.mergeq.worker.command;
 
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.protocol.logs.LogChunk;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /** Makes the logs of builds available outside the worker. */
 public interface BuildLogSink {
-    /** Lets users follow the running {@code build} until {@link #storeLog}. {@code reader} returns its log so far. */
-    default void openLog(BuildId build, Supplier<byte[]> reader) {}
+    /** Lets users follow the running {@code build} until {@link #storeLog}. {@code reader} returns its log from an offset on. */
+    default void openLog(BuildId build, LongFunction<LogChunk> reader) {}
 
     /** Starts to store {@code content}, and returns a future that completes normally once it is stored or dropped. */
     CompletableFuture<Void> storeLog(BuildId build, BuildResult result, byte[] content);

@@ -131,7 +131,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
     private BuildReport runLoggedBuild(BuildRequest request, BuildControl control) throws InterruptedException {
         try (BoundedLog log =
                 new BoundedLog(directory.resolve(request.id() + ".log"), LogChunk.HEAD_BYTES, LogChunk.TAIL_BYTES)) {
-            logSink.openLog(request.id(), () -> readLog(log));
+            logSink.openLog(request.id(), offset -> readChunk(log, offset));
             BuildReport report;
             try {
                 report = runner.runBuild(request, control, log);
@@ -161,8 +161,20 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
         try {
             return log.readContent();
         } catch (IOException e) {
-            return ("mergeq: the worker lost this log: " + e.getMessage() + "\n").getBytes(UTF_8);
+            return formatLostLog(e);
         }
+    }
+
+    private static LogChunk readChunk(BoundedLog log, long offset) {
+        try {
+            return log.readChunk(offset);
+        } catch (IOException e) {
+            return LogChunk.fromLog(formatLostLog(e), offset, false);
+        }
+    }
+
+    private static byte[] formatLostLog(IOException error) {
+        return ("mergeq: the worker lost this log: " + error.getMessage() + "\n").getBytes(UTF_8);
     }
 
     private static BuildReport createErrorReport(Exception error) {
