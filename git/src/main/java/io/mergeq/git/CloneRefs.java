@@ -14,6 +14,10 @@ public final class CloneRefs {
     private final ReentrantLock lock = new ReentrantLock();
     private long fetchStartNs = System.nanoTime();
     private volatile @Nullable String defaultBranch;
+    private @Nullable LocalTags localTags;
+
+    /** The mirror's tags, as lines of {@code packed-refs}, until a repair changes its {@code generation}. */
+    private record LocalTags(int generation, String lines) {}
 
     CloneRefs(Mirror mirror) {
         this.mirror = mirror;
@@ -25,7 +29,7 @@ public final class CloneRefs {
         GitTask.runWithLock(lock, () -> {
             if (fetchStartNs - requestNs <= 0) {
                 long startNs = System.nanoTime();
-                mirror.mirrorRefs("+refs/tags/*:refs/tags/*");
+                updateTags();
                 if (defaultBranch == null) {
                     Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
                     defaultBranch = line.find() ? line.group(1) : null;
@@ -38,9 +42,7 @@ public final class CloneRefs {
 
     /** Returns the content of a {@code packed-refs} file in which the default branch is at {@code mainlineCommit}. */
     public String formatPackedRefs(String mainlineCommit) throws GitException {
-        StringBuilder refs = new StringBuilder(mirror.getGit()
-                .runCommand("for-each-ref", "--format=%(objectname) %(refname)", "refs/tags")
-                .output());
+        StringBuilder refs = new StringBuilder(getLocalTags().lines());
         String branch = defaultBranch;
         if (branch != null) {
             for (String name : List.of("heads/" + branch, "remotes/origin/" + branch, "remotes/origin/HEAD")) {
@@ -48,5 +50,36 @@ public final class CloneRefs {
             }
         }
         return refs.toString();
+    }
+
+    /** A listing costs far less than a fetch, which inspects each tag's object, so a fetch follows only a difference. */
+    private void updateTags() throws GitException {
+        String remoteTags =
+                mirror.readRemote(mirror.getRemoteGit(), List.of("ls-remote", "--tags", "--refs", Mirror.REMOTE));
+        if (!remoteTags.replace('\t', ' ').equals(getLocalTags().lines())) {
+            try {
+                mirror.mirrorRefs("+refs/tags/*:refs/tags/*");
+                // Each later git command would open one file for each tag. A failure only costs that time.
+                mirror.getGit().withResultCheck(result -> {}).runUnchecked("", List.of("pack-refs"));
+            } finally {
+                forgetLocalTags();
+            }
+        }
+    }
+
+    private synchronized LocalTags getLocalTags() throws GitException {
+        int generation = mirror.getGeneration();
+        if (localTags == null || localTags.generation() != generation) {
+            localTags = new LocalTags(
+                    generation,
+                    mirror.getGit()
+                            .runCommand("for-each-ref", "--format=%(objectname) %(refname)", "refs/tags")
+                            .output());
+        }
+        return localTags;
+    }
+
+    private synchronized void forgetLocalTags() {
+        localTags = null;
     }
 }

@@ -39,6 +39,7 @@ public final class Mirror {
     private final MirrorMaintenance maintenance;
     private final CompleteCommits completeCommits;
     private final CloneRefs cloneRefs = new CloneRefs(this);
+    private final RefLister refLister = new RefLister(this);
     private final SubmoduleMirrors submodules;
     private final ReentrantLock mainlineLock;
     private final RemoteReadLimiter readLimiter;
@@ -202,11 +203,17 @@ public final class Mirror {
                 .requireSuccess();
     }
 
-    /** Returns the output of {@code git ls-remote --symref} for {@code patterns}. */
-    public String listRemoteRefs(String... patterns) throws GitException {
-        String[] arguments = Stream.concat(Stream.of("ls-remote", "--symref", REMOTE), Stream.of(patterns))
-                .toArray(String[]::new);
-        return readLimiter.runRead(() -> getRemoteGit().runCommand(arguments)).output();
+    /** Runs {@code git}, which reads from {@link #REMOTE}, within the limit on reads, and returns its output. */
+    String readRemote(Git git, List<String> arguments) throws GitException {
+        return readLimiter
+                .runRead(() -> git.runUnchecked("", arguments))
+                .requireSuccess()
+                .output();
+    }
+
+    /** See {@link RefLister#listRefs}. */
+    public String listRemoteRefs(String... prefixes) throws GitException {
+        return refLister.listRefs(prefixes);
     }
 
     /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */

@@ -33,10 +33,10 @@ final class BranchFetcher {
     /** Returns the commit of the branch {@code name} on the remote, without fetching it. */
     Optional<String> findRemoteCommit(String name) throws GitException {
         String fullName = expandName(name);
-        // The JVM's locale may not encode the name, so the pattern has a wildcard for the other characters.
-        String pattern = fullName.replaceAll("\\P{ASCII}+", "*") + "*";
+        // The JVM's locale may not encode the name, so the prefix ends before the first other character.
+        String prefix = fullName.replaceFirst("\\P{ASCII}.*", "");
         // The commit is on the last line of an annotated tag or a symbolic ref.
-        return mirror.listRemoteRefs(pattern)
+        return mirror.listRemoteRefs(prefix)
                 .lines()
                 .filter(line -> line.endsWith("\t" + fullName) || line.endsWith("\t" + fullName + "^{}"))
                 .reduce((first, second) -> second)

@@ -60,7 +60,7 @@ public final class CommitPins {
     /** Deletes the pins of final changes, and the expired pins of submissions that were never accepted. */
     public void deleteUnusedPins() throws GitException {
         List<MatchResult> pins =
-                PIN_NAME.matcher(mirror.listRemoteRefs(PREFIX + "*")).results().toList();
+                PIN_NAME.matcher(mirror.listRemoteRefs(PREFIX)).results().toList();
         SubmissionLog.Read undecided = queue.readSubmissionLog(null);
         Set<String> usedPins = collectPins(undecided.requireSubmissions().stream());
         List<MatchResult> candidates =

@@ -29,6 +29,11 @@ public final class FaultyProxy implements AutoCloseable {
         return listener.getLocalPort();
     }
 
+    /** Returns the number of response bytes so far, unless some are discarded. */
+    public long countResponseBytes() {
+        return Long.MAX_VALUE - remainingResponseBytes.get();
+    }
+
     public void discardResponsesAfter(long byteCount) {
         remainingResponseBytes.set(byteCount);
     }
