@@ -5,6 +5,7 @@ import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -64,33 +65,36 @@ public final class ChangeApplier {
     /** Like {@link #applyChanges}, for commits that are in the mirror. Checking that would walk a whole tree. */
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
+        try (DisjointMerger disjointMerger = new DisjointMerger(mirror)) {
+            return mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger);
+        }
+    }
+
+    private ApplyResult mergeChanges(
+            String mainlineCommit,
+            List<BuildRequest.TreeChange> changes,
+            long commitTimeS,
+            DisjointMerger disjointMerger)
+            throws GitException {
         String tip = mainlineCommit;
         String tree = mirror.readTreeId(tip);
         List<String> commits = new ArrayList<>();
         Set<ChangeId> emptyChanges = new HashSet<>();
         Set<ChangeId> restoringChanges = new HashSet<>();
-        for (BuildRequest.TreeChange treeChange : changes) {
-            ChangeId id = treeChange.id();
-            GitChange change = GitChange.fromPayload(treeChange.payload());
-            // The mainline may have gained some of the change's commits since its submission.
-            List<String> bases = Stream.concat(Stream.of(mainlineCommit), change.baseCommits().stream())
-                    .distinct()
-                    .toList();
+        ChangeSources sources = new ChangeSources(mirror.getGit(), mainlineCommit, changes);
+        for (int index = 0; index < changes.size(); index++) {
+            ChangeSources.Source source = sources.getSource(index);
+            ChangeId id = source.id();
+            GitChange change = source.change();
             Restoration restoration = restoreRevertedBases(change, mainlineCommit, tip, tree);
-            List<String> excludedCommits = Stream.concat(bases.stream(), change.landedCommits().stream())
-                    .filter(commit -> !restoration.restoredBases().contains(commit))
-                    .toList();
-            // Starting a process dominates the time, so the two that a change needs run concurrently.
-            GitTask<SquashedMessage> pendingMessage =
-                    GitTask.startTask(() -> SquashedMessage.readMessage(mirror.getGit(), id, change, excludedCommits));
             TreeMerger.Merge merge = restoration.merge();
             if (merge.clean()) {
-                merge = merger.mergeCommit(merge.tree(), bases, change.commit());
+                merge = mergeSource(merge.tree(), source, disjointMerger);
             }
-            SquashedMessage message = pendingMessage.run();
+            SquashedMessage message = sources.readMessage(source, restoration.restoredBases());
             if (!merge.clean()) {
                 String conflict = new ConflictDescriber(mirror, merger)
-                        .describeConflict(tip, bases, change.commit(), merge.conflictingPaths());
+                        .describeConflict(tip, source.bases(), change.commit(), merge.conflictingPaths());
                 return new ApplyResult(
                         tip, commits, emptyChanges, restoringChanges, new ApplyResult.Failure(id, conflict));
             }
@@ -105,6 +109,16 @@ public final class ChangeApplier {
             commits.add(tip);
         }
         return new ApplyResult(tip, commits, emptyChanges, restoringChanges, null);
+    }
+
+    private TreeMerger.Merge mergeSource(String tree, ChangeSources.Source source, DisjointMerger disjointMerger)
+            throws GitException {
+        String commit = source.change().commit();
+        Optional<String> mergedTree =
+                source.mergeBase().run().flatMap(base -> disjointMerger.tryMerge(tree, base, commit));
+        return mergedTree.isPresent()
+                ? new TreeMerger.Merge(mergedTree.get(), true, List.of())
+                : merger.mergeCommit(tree, source.bases(), commit);
     }
 
     /** Merges the landed commits of the branch again if they have been reverted, as {@code git merge} would. */

@@ -116,18 +116,23 @@ public final class Git {
 
     /** Runs git with {@code input} on standard input, and returns its result whatever its exit status. */
     public GitResult runUnchecked(String input, List<String> arguments) throws GitException {
-        List<String> command = new ArrayList<>(commandPrefix);
-        command.add("git");
-        command.addAll(FIXED_OPTIONS);
-        command.addAll(arguments);
-        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
-        configureEnvironment(builder.environment());
+        ProcessBuilder builder = createProcessBuilder(arguments);
         String subcommand = arguments.get(0);
         GitProcess.Monitor monitor =
                 stallDetector == null ? null : stallDetector.createMonitor(builder, subcommand, timeout);
         GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, monitor);
         resultCheck.checkResult(result);
         return result;
+    }
+
+    ProcessBuilder createProcessBuilder(List<String> arguments) {
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.add("git");
+        command.addAll(FIXED_OPTIONS);
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
+        configureEnvironment(builder.environment());
+        return builder;
     }
 
     void requireSupportedVersion() throws GitException {
