@@ -15,6 +15,11 @@ record DisabledSandbox(SandboxConfig config) implements Sandbox {
     }
 
     @Override
+    public boolean isolatesHome() {
+        return false;
+    }
+
+    @Override
     public SecretMask getSecretMask() {
         return new SecretMask(config.variables(), getEnvironment());
     }

@@ -19,7 +19,14 @@ public final class FileTrees {
               -o -type d ! -perm "$(stat -c %a "$2")" -exec chmod --reference="$2" {} + \
               -o ! -type d -cnewer "$2" -exec rm -f {} +""";
 
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+
     private FileTrees() {}
+
+    /** Returns the kernel's boot id, or an empty string outside Linux. Files that were not synced are intact until it changes. */
+    public static String readBootId() throws IOException {
+        return Files.exists(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE) : "";
+    }
 
     /** Deletes {@code paths} recursively, including read-only directories. */
     public static void deletePaths(Path... paths) throws IOException, InterruptedException {

@@ -30,7 +30,6 @@ public final class LayeredCache {
     private static final int MAX_RETAINED_LAYERS = 8;
     private static final String ROOT_NAME = "layer";
     private static final String ORIGIN_FILE_NAME = "origin";
-    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     private final Path directory;
     private final Path baseDirectory;
@@ -114,7 +113,7 @@ public final class LayeredCache {
                     directory.resolve(
                             ROOT_NAME + "." + layer.getFileName().toString().substring(prefix.length())));
         }
-        Files.writeString(validityFile, readBootId());
+        Files.writeString(validityFile, FileTrees.readBootId());
     }
 
     /** A random leaf makes room, because evicting the oldest would starve the base if landing takes many builds. */
@@ -183,7 +182,7 @@ public final class LayeredCache {
         Files.delete(other.validityFile);
         other.deleteLayersExcept(List.of());
         if (FileTrees.tryLinkTree(baseDirectory, other.baseDirectory)) {
-            Files.writeString(other.validityFile, readBootId());
+            Files.writeString(other.validityFile, FileTrees.readBootId());
         } else {
             LOGGER.warn("The cache {} starts empty, because {} cannot be copied", other.directory, baseDirectory);
             other.resetCache();
@@ -197,12 +196,12 @@ public final class LayeredCache {
         // This clears an inherited set-group-ID bit. An overlay cannot modify files of another group than the node's.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         Files.createDirectory(baseDirectory);
-        Files.writeString(validityFile, readBootId());
+        Files.writeString(validityFile, FileTrees.readBootId());
     }
 
     private boolean isValid() throws IOException {
         return Files.exists(validityFile)
-                && Files.readString(validityFile).equals(readBootId())
+                && Files.readString(validityFile).equals(FileTrees.readBootId())
                 && Files.isDirectory(baseDirectory);
     }
 
@@ -226,10 +225,5 @@ public final class LayeredCache {
 
     private static long getNumber(Path layer) {
         return Long.parseLong(layer.toString().substring(layer.toString().lastIndexOf('.') + 1));
-    }
-
-    /** Only Linux has the file, and other systems run without a sandbox. */
-    private static String readBootId() throws IOException {
-        return Files.exists(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE) : "";
     }
 }

@@ -41,6 +41,11 @@ public interface Sandbox {
     List<String> createCommandPrefix(List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home)
             throws IOException;
 
+    /** Returns false if all commands share the account's home directory. */
+    default boolean isolatesHome() {
+        return true;
+    }
+
     /** Returns the mask for any output of a command that users can read. */
     SecretMask getSecretMask();
 

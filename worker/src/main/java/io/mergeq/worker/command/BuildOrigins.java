@@ -26,6 +26,7 @@ final class BuildOrigins {
     private final Git git;
     private final String mainlineCommit;
     private final ApplyResult applied;
+    private final List<String> ownOrigin = new ArrayList<>();
     private final Map<String, Set<String>> versionsByRange = new HashMap<>();
 
     BuildOrigins(Git git, String mainlineCommit, ApplyResult applied) {
@@ -34,12 +35,16 @@ final class BuildOrigins {
         this.applied = applied;
     }
 
-    List<String> createOrigin() throws GitException {
-        List<String> origin = new ArrayList<>(List.of(mainlineCommit));
-        origin.addAll(parseVersions(git.runUnchecked("", addRawOptions("diff-tree", mainlineCommit, applied.tip()))
-                .requireSuccess()
-                .output()));
-        return origin;
+    List<String> getOrigin() throws GitException {
+        if (ownOrigin.isEmpty()) {
+            Set<String> versions =
+                    parseVersions(git.runUnchecked("", addRawOptions("diff-tree", mainlineCommit, applied.tip()))
+                            .requireSuccess()
+                            .output());
+            ownOrigin.add(mainlineCommit);
+            ownOrigin.addAll(versions);
+        }
+        return ownOrigin;
     }
 
     boolean isLanded(List<String> origin) throws GitException {

@@ -150,6 +150,7 @@ final class BuildRunner {
             }
             throw e;
         } finally {
+            workspace.releaseCache();
             freeWorkspaces.addFirst(workspace);
         }
     }

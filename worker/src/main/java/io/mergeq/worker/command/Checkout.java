@@ -1,5 +1,7 @@
 package io.mergeq.worker.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.mergeq.git.Git;
 import io.mergeq.git.GitResult;
 import io.mergeq.git.Mirror;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,8 +53,8 @@ final class Checkout {
     private final Git git;
     private final List<Checkout> submoduleCheckouts = new ArrayList<>();
 
-    /** Files of an earlier process are not reused: after a power loss, one may match the index without its content. */
-    private boolean created;
+    /** Whether the next reset may keep files. It is null until this process has used the directory. */
+    private @Nullable Boolean isReusable;
 
     Checkout(Path directory, Path gitDirectory, Mirror mirror) {
         this.directory = directory;
@@ -66,23 +69,35 @@ final class Checkout {
 
     /** Makes the working tree equal to {@code commit}, with its submodules and no other file. */
     void resetToCommit(String commit, String mainlineCommit) throws IOException, InterruptedException {
+        Path validityFile = gitDirectory.resolve("validity");
+        String bootId = FileTrees.readBootId();
+        // After a power loss, a file may match the index without its content. The git directory names the mirror's
+        // path.
+        byte[] validity = (bootId + getObjectDirectory()).getBytes(UTF_8);
+        if (isReusable == null) {
+            isReusable = !bootId.isEmpty()
+                    && Files.exists(validityFile)
+                    && Arrays.equals(Files.readAllBytes(validityFile), validity);
+        }
+        Files.deleteIfExists(validityFile);
         resetTree(commit, mainlineCommit);
         checkOutSubmodules(commit, mainlineCommit, Set.of());
         FileTrees.recordTimestamp(getTimestampPath());
+        Files.write(validityFile, validity);
     }
 
     /** Makes the next reset write every file again, so that each is newer than any output of an earlier build. */
     void discardFiles() {
-        created = false;
+        isReusable = false;
     }
 
     private void resetTree(String commit, String mainlineCommit) throws IOException, InterruptedException {
-        if (!created || !tryIncrementalReset(commit)) {
+        if (!Boolean.TRUE.equals(isReusable) || !tryIncrementalReset(commit)) {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit, WORKER_CONFIG);
             checkOutCommit(commit);
-            created = true;
+            isReusable = true;
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit, BUILD_CONFIG);

@@ -7,13 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The home directories of a worker's slots. Each slot has its own, because tools store the checkout's path in theirs. */
 final class SlotCaches {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SlotCaches.class);
-
     private final List<LayeredCache> caches;
     private final CompilerCacheExchange exchange;
 
@@ -26,19 +22,20 @@ final class SlotCaches {
 
     /** Returns the home directory for the next build of the slot at {@code index}. */
     CacheLayer startLayer(int index, BuildOrigins origins) throws IOException, InterruptedException {
-        CacheLayer layer = caches.get(index).startLayer(origins::isLanded, origins::isDependency, caches);
-        try {
-            return exchange.importEntries(layer, origins::isLanded, origins::isDependency);
-        } catch (IOException e) {
-            LOGGER.warn("Building without the cached files of other slots: {}", e.toString());
-            return layer;
-        }
+        return caches.get(index).startLayer(origins::isLanded, origins::isDependency, caches);
+    }
+
+    CompilerCacheExchange.Storage openCompilerStorage(int index, BuildOrigins origins)
+            throws IOException, InterruptedException {
+        return exchange.openStorage(index, origins.getOrigin(), origins::isLanded, origins::isDependency);
+    }
+
+    void withdrawCompilerStorage(CompilerCacheExchange.Storage storage) {
+        exchange.withdrawExport(storage);
     }
 
     /** Keeps what a passed build wrote, for use once its code has landed. */
-    void retainLayer(int index, CacheLayer layer, BuildOrigins origins) throws IOException, InterruptedException {
-        List<String> origin = origins.createOrigin();
-        caches.get(index).retainLayer(layer, origin);
-        exchange.exportEntries(layer, origin);
+    void retainLayer(int index, CacheLayer layer, BuildOrigins origins) throws IOException {
+        caches.get(index).retainLayer(layer, origins.getOrigin());
     }
 }

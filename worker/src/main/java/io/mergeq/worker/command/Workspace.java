@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.mergeq.config.shell.ShellScript;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.CacheLayer;
+import io.mergeq.sandbox.CompilerCacheExchange;
 import io.mergeq.sandbox.FileTrees;
 import io.mergeq.sandbox.Sandbox;
 import io.mergeq.sandbox.SecretMask;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ final class Workspace {
     private final SlotCaches caches;
     private final int index;
     private @Nullable CacheLayer layer;
+    private CompilerCacheExchange.@Nullable Storage compilerStorage;
     private boolean rerunsTests;
 
     Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox, SlotCaches caches, int index) {
@@ -61,10 +64,13 @@ final class Workspace {
     }
 
     List<String> createSandboxPrefix() throws IOException {
-        return sandbox.createCommandPrefix(
-                checkout.listObjectDirectories(),
-                List.of(getCheckoutDirectory(), getBuildDirectory()),
-                Optional.of(getLayer()));
+        List<Path> readablePaths = new ArrayList<>(checkout.listObjectDirectories());
+        List<Path> writablePaths = new ArrayList<>(List.of(getCheckoutDirectory(), getBuildDirectory()));
+        if (compilerStorage != null) {
+            readablePaths.addAll(compilerStorage.importDirectories());
+            writablePaths.add(compilerStorage.exportDirectory());
+        }
+        return sandbox.createCommandPrefix(readablePaths, writablePaths, Optional.of(getLayer()));
     }
 
     SecretMask getSecretMask() {
@@ -73,6 +79,9 @@ final class Workspace {
 
     Map<String, String> getSandboxEnvironment() {
         Map<String, String> variables = new HashMap<>(sandbox.getEnvironment());
+        if (compilerStorage != null) {
+            compilerStorage.addVariables(variables);
+        }
         if (rerunsTests) {
             variables.putAll(TestResultCaches.createVariables(variables));
         }
@@ -94,6 +103,7 @@ final class Workspace {
     /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
     void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
         layer = caches.startLayer(index, origins);
+        compilerStorage = sandbox.isolatesHome() ? caches.openCompilerStorage(index, origins) : null;
         rerunsTests = isMainlineCheck;
         if (rerunsTests) {
             TestResultCaches.addSettings(layer);
@@ -103,6 +113,7 @@ final class Workspace {
 
     /** Keeps what the passed build wrote to its home directory, for use once its code has landed. */
     void retainCache(BuildOrigins origins) throws InterruptedException {
+        compilerStorage = null;
         try {
             if (rerunsTests) {
                 TestResultCaches.removeSettings(getLayer());
@@ -110,6 +121,14 @@ final class Workspace {
             caches.retainLayer(index, getLayer(), origins);
         } catch (IOException e) {
             LoggerFactory.getLogger(Workspace.class).warn("Discarding the cached files of a build: {}", e.toString());
+        }
+    }
+
+    /** Ends a build. Unless {@link #retainCache} was called, no later build sees what it compiled. */
+    void releaseCache() {
+        if (compilerStorage != null) {
+            caches.withdrawCompilerStorage(compilerStorage);
+            compilerStorage = null;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.mergeq.worker.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.config.BuildConfig;
 import io.mergeq.config.SandboxConfig;
@@ -147,22 +148,30 @@ class BuildIsolationTest {
     }
 
     @Test
-    void slotsShareCompilerCacheEntriesOfLandedCodeAndDependencies() throws Exception {
-        buildAndLand("mkdir -p ~/.cache/ccache/a");
-        Change landed = createChange("touch ~/.cache/ccache/a/landed ~/other; ln -s /etc ~/.ccache");
-        Change dependency = createChange("touch ~/.cache/ccache/a/dependency");
+    void slotsShareCompilerCacheEntriesOfLandedCodeAndRunningDependencies() throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v ccache").start().waitFor() == 0
+                        || "true".equals(System.getenv("CI")),
+                "ccache is not installed");
+        Change landed = createChange(formatCompilation("landed") + "touch ~/other");
+        Change failed = createChange(formatCompilation("failed") + "false");
+        Change dependency = createChange(formatCompilation("dependency") + "touch started; sleep 600");
         runBuild(landed);
-        runBuild(dependency);
-        runBuild(createChange("touch ~/.cache/ccache/a/rejected"));
-        ExecutorFixture.StartedBuild firstSlot = fixture.startBuild(
-                mainline, createChange("touch started; sleep 600").branch());
+        runBuild(createChange(formatCompilation("rejected")));
+        assertThat(fixture.startBuild(mainline, failed.branch()).awaitReport().result())
+                .isEqualTo(BuildResult.FAILED);
+        ExecutorFixture.StartedBuild firstSlot = fixture.startBuild(mainline, dependency.branch());
         ExecutorFixture.waitUntil("the start", () -> Files.exists(dataDirectory.resolve("builds/0/checkout/started")));
         landChange(landed);
+        landChange(failed);
 
-        assertThat(runBuild(dependency, createChange("cd; find . ! -type d | sort")))
-                .isEqualTo("\n./.cache/ccache/a/dependency\n./.cache/ccache/a/landed\nmergeq: passed\n");
-        assertThat(runBuild(createChange("cd; find . ! -type d")))
-                .isEqualTo("\n./.cache/ccache/a/landed\nmergeq: passed\n");
+        String listHits =
+                "test ! -e ~/other; for name in landed failed rejected dependency; do export CCACHE_STATSLOG=/tmp/$name; "
+                        + formatCompilation("$name") + "grep -q cache_miss /tmp/$name || echo $name; done; "
+                        + "for path in ../../../caches/v1/exchange/*; do [ ! -w \"$path\" ] || echo writable; done";
+        assertThat(runBuild(dependency, createChange(listHits)))
+                .isEqualTo("\nlanded\ndependency\nwritable\nmergeq: passed\n");
+        assertThat(runBuild(createChange(listHits))).isEqualTo("\nlanded\nwritable\nmergeq: passed\n");
         firstSlot.control().cancelBuild();
         assertThat(firstSlot.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
     }
@@ -188,6 +197,10 @@ class BuildIsolationTest {
 
         assertThat(fixture.getLog(build)).contains("TOKEN=$TOKEN\n").doesNotContain("registry-password");
         assertThat(build.awaitReport().failedTargets()).containsExactly("a $TOKEN");
+    }
+
+    private static String formatCompilation(String name) {
+        return "echo \"int %1$s;\" >%1$s.c; ccache gcc -c %1$s.c; ".formatted(name);
     }
 
     private Change createChange(String script) throws IOException {

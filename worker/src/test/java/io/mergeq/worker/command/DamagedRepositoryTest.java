@@ -9,6 +9,7 @@ import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.MirrorDamage;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ class DamagedRepositoryTest {
     }
 
     @Test
-    void restartReplacesFileWhoseMetadataSurvivedWithoutItsContent() throws IOException {
+    void rebootReplacesFileWhoseMetadataSurvivedWithoutItsContent() throws IOException {
         worker.close();
         Path file = dataDirectory.resolve("builds/0/checkout/b");
         Git git = new Git(file.getParent()).withVariable("GIT_DIR", "../git");
@@ -77,9 +78,25 @@ class DamagedRepositoryTest {
         git.runCommand("update-index", "--refresh");
         Files.write(file, new byte[(int) Files.size(file)]);
         Files.setLastModifiedTime(file, modificationTime);
+        FileTrees.recordTimestamp(dataDirectory.resolve("builds/0/git/timestamp"));
+        Path validityFile = dataDirectory.resolve("builds/0/git/validity");
+        Files.writeString(
+                validityFile, Files.readString(validityFile).replace(FileTrees.readBootId(), "earlier boot\n"));
         worker = startWorker();
 
         assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    @Test
+    void restartRewritesOnlyModifiedFiles() throws IOException {
+        worker.close();
+        Path checkout = dataDirectory.resolve("builds/0/checkout");
+        FileTime modificationTime = Files.getLastModifiedTime(checkout.resolve("b"));
+        Files.writeString(checkout.resolve("a"), "other");
+        worker = startWorker();
+
+        assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+        assertThat(Files.getLastModifiedTime(checkout.resolve("b"))).isEqualTo(modificationTime);
     }
 
     private BuildResult runBuild() {
