@@ -93,10 +93,17 @@ def main() -> int:
     parser.add_argument("--files", type=int, default=200_000)
     parser.add_argument("--changes", type=int, default=200)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--pull-refs", type=int, default=0, help="refs below refs/pull on the remote")
+    parser.add_argument("--hide-pull-refs", action="store_true", help="omits them from the response to a push")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="mergeq-landing-") as directory:
         remote, cluster = Path(directory, "remote.git"), Path(directory, "cluster")
         create_remote(remote, options.files, options.changes)
+        tip = run_command("git", "-C", remote, "rev-parse", "main").strip()
+        refs = "".join(f"{tip} refs/pull/{index:09}/head\n" for index in range(options.pull_refs))
+        (remote / "packed-refs").write_text("# pack-refs with: peeled fully-peeled sorted \n" + refs)
+        if options.hide_pull_refs:
+            run_command("git", "-C", remote, "config", "receive.hideRefs", "refs/pull")
         durations_s = []
         try:
             run_command(MERGEQ, "cluster", "up", "--data-dir", cluster, "--repository", remote, "--build-command", "true")
