@@ -46,7 +46,7 @@ def run_scenario(scenario: str, directory: Path, options: argparse.Namespace) ->
         details = [run_client("status", change) for change in changes]
     finally:
         run_command(options.program, "cluster", "down", "--data-dir", cluster)
-    results = Counter(build.get("result", "running") for detail in details for build in detail["builds"])
+    results = Counter(build.get("result", "not started") for detail in details for build in detail["builds"])
     landed_count = sum(detail["state"] == "landed" for detail in details)
     print(f"{scenario}: {landed_count} of {len(changes)} changes landed in {duration_s:.0f} s; builds {dict(results)}")
     return landed_count == len(changes) and results["lost"] == 0

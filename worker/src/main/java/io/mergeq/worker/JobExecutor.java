@@ -14,14 +14,21 @@ final class JobExecutor implements BuildExecutor {
     private final BuildExecutor delegate;
     private final long idleTimeoutMs;
     private final long lastStartAtMs;
+    private final Runnable beforeLastReport;
     private final Runnable onLimitReached;
     private EventLoop.Timer idleTimer = () -> {};
 
-    JobExecutor(EventLoop loop, BuildExecutor delegate, JobLimits limits, Runnable onLimitReached) {
+    JobExecutor(
+            EventLoop loop,
+            BuildExecutor delegate,
+            JobLimits limits,
+            Runnable beforeLastReport,
+            Runnable onLimitReached) {
         this.loop = loop;
         this.delegate = delegate;
         this.idleTimeoutMs = limits.idleTimeout().toMillis();
         this.lastStartAtMs = loop.getNowMs() + limits.maxAge().toMillis();
+        this.beforeLastReport = beforeLastReport;
         this.onLimitReached = onLimitReached;
         loop.execute(() ->
                 idleTimer = loop.scheduleTask(Math.max(idleTimeoutMs, MIN_FIRST_BUILD_TIMEOUT_MS), onLimitReached));
@@ -31,8 +38,11 @@ final class JobExecutor implements BuildExecutor {
     public RunningBuild startBuild(BuildRequest request, long deadlineMs, Consumer<BuildReport> onStopped) {
         idleTimer.cancel();
         return delegate.startBuild(request, deadlineMs, report -> {
-            idleTimer = loop.scheduleTask(
-                    Math.max(0, Math.min(idleTimeoutMs, lastStartAtMs - loop.getNowMs())), onLimitReached);
+            long remainingMs = lastStartAtMs - loop.getNowMs();
+            if (remainingMs <= 0) {
+                beforeLastReport.run();
+            }
+            idleTimer = loop.scheduleTask(Math.max(0, Math.min(idleTimeoutMs, remainingMs)), onLimitReached);
             onStopped.accept(report);
         });
     }

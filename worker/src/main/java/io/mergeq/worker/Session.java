@@ -30,6 +30,7 @@ final class Session {
     private EventLoop.Timer leaseTimer = () -> {};
     private boolean ending;
     private boolean shuttingDown;
+    private boolean endsWithNextReport;
 
     /** Creates a session that calls {@code onEnded} once, when it is ending and no build runs. */
     Session(WorkerEnvironment environment, Consumer<WorkerMessage> sender, Runnable onEnded) {
@@ -79,6 +80,11 @@ final class Session {
         }
     }
 
+    /** Makes the next report after which no build runs also close the session. */
+    void endWithNextReport() {
+        endsWithNextReport = true;
+    }
+
     private void endSession(String reason) {
         if (!ending) {
             ending = true;
@@ -114,8 +120,14 @@ final class Session {
 
     private void handleReport(WorkerMessage.ReportBuild report) {
         boolean aborted = shuttingDown && report.report().result() == BuildResult.LOST;
-        sender.accept(aborted ? new WorkerMessage.ReportBuild(id, report.build(), SHUTDOWN_REPORT) : report);
-        notifyIfEnded();
+        boolean isLast = (shuttingDown || endsWithNextReport) && !builds.hasRunningBuilds();
+        sender.accept(
+                new WorkerMessage.ReportBuild(id, report.build(), aborted ? SHUTDOWN_REPORT : report.report(), isLast));
+        if (isLast && !ending) {
+            shutDown();
+        } else {
+            notifyIfEnded();
+        }
     }
 
     private void notifyIfEnded() {

@@ -61,6 +61,14 @@ public final class Worker {
         }
     }
 
+    /** Shuts down together with the report of the running build, so that the leader funds no other. */
+    void shutDownAfterBuild() {
+        shuttingDown = true;
+        if (session != null) {
+            session.endWithNextReport();
+        }
+    }
+
     /** Returns a future that completes after {@link #requestShutdown}, once the cluster has closed the session. */
     public CompletableFuture<Void> getShutdown() {
         return shutdown.copy();

@@ -39,7 +39,8 @@ public final class WorkerNode implements AutoCloseable {
                         new Random(),
                         transport,
                         jobLimits.isPresent()
-                                ? new JobExecutor(loop, executor, jobLimits.get(), this::endJob)
+                                ? new JobExecutor(
+                                        loop, executor, jobLimits.get(), this::prepareLastReport, this::endJob)
                                 : executor,
                         activityLog,
                         sessionIds));
@@ -103,6 +104,10 @@ public final class WorkerNode implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void prepareLastReport() {
+        worker.shutDownAfterBuild();
     }
 
     private void endJob() {

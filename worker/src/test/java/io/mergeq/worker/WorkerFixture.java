@@ -13,6 +13,7 @@ import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,21 +25,33 @@ final class WorkerFixture implements CoordinatorTransport {
     final VirtualEventLoop loop = new VirtualEventLoop();
     final List<WorkerMessage> messages = new ArrayList<>();
     final List<Integer> connectedIndexes = new ArrayList<>();
+    private final Worker worker;
     private Consumer<CoordinatorMessage> receiver;
     private int sessionCount;
 
     WorkerFixture(ActivityRecorder recorder) {
-        new Worker(
-                        "worker",
-                        4,
-                        new WorkerEnvironment(
-                                loop,
-                                new Random(1),
-                                this,
-                                new SimulatedExecutor(loop),
-                                recorder,
-                                () -> new SessionId("s" + ++sessionCount)))
-                .start(List.of());
+        this(recorder, Optional.empty());
+    }
+
+    WorkerFixture(ActivityRecorder recorder, Optional<JobLimits> jobLimits) {
+        BuildExecutor executor = new SimulatedExecutor(loop);
+        worker = new Worker(
+                "worker",
+                4,
+                new WorkerEnvironment(
+                        loop,
+                        new Random(1),
+                        this,
+                        jobLimits.isPresent()
+                                ? new JobExecutor(loop, executor, jobLimits.get(), this::prepareLastReport, () -> {})
+                                : executor,
+                        recorder,
+                        () -> new SessionId("s" + ++sessionCount)));
+        worker.start(List.of());
+    }
+
+    private void prepareLastReport() {
+        worker.shutDownAfterBuild();
     }
 
     @Override

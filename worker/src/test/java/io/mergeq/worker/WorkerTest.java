@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.VirtualEventLoop;
@@ -14,9 +15,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,21 @@ class WorkerTest {
     void noBuildStartsBeforeTheFirstGrant() throws IOException {
         deliverStart(1);
         assertThat(readActivity("build_started")).isEmpty();
+    }
+
+    @Test
+    void lastReportOfAJobClosesItsSession() {
+        fixture = new WorkerFixture(
+                activityLog, Optional.of(new JobLimits(Duration.ofMinutes(1), Duration.ofMillis(500))));
+        fixture.loop.advanceTime(0);
+        deliverGrant(0, BUILD);
+        deliverStart(1);
+        fixture.loop.advanceTime(1_100);
+
+        assertThat(fixture.getMessages(WorkerMessage.ReportBuild.class))
+                .startsWith(new WorkerMessage.ReportBuild(SESSION, BUILD, BuildReport.of(BuildResult.PASSED), true));
+        assertThat(fixture.getMessages(WorkerMessage.CloseSession.class))
+                .containsOnly(new WorkerMessage.CloseSession(SESSION, true));
     }
 
     @Test

@@ -9,11 +9,16 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.replication.ReplicationStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -78,7 +84,10 @@ public final class JobScheduler implements AutoCloseable {
             if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER) {
                 JobSessions sessions = service.readState(JobSessions::readQueue).join();
                 tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
-                int missingCount = Math.min(sessions.maxCount(), maxJobCount)
+                long usefulCount = sessions.claimedSessions().size()
+                        + tracker.map(launches -> launches.getUnclaimedLimit(sessions))
+                                .orElse(0L);
+                int missingCount = (int) Math.min(usefulCount, Math.min(sessions.maxCount(), maxJobCount))
                         - sessions.workerNames().size();
                 openSessions(sessions, Math.max(0, missingCount));
                 closeSessions(sessions, Math.max(0, -missingCount));
@@ -100,20 +109,33 @@ public final class JobScheduler implements AutoCloseable {
                 .toList());
     }
 
-    /** Claims each session first, because a job may have claimed it since it was read. Idle sessions go first. */
+    /** Claims each session first, because a job may have claimed it since it was read. Those without a job go first, and of those the idle ones. */
     private void closeSessions(JobSessions sessions, int count) {
         List<SessionId> surplus = Stream.concat(
                         Lists.reverse(sessions.idleSessions()).stream(),
                         Lists.reverse(sessions.waitingBuilds()).stream().map(JobSessions.WaitingBuild::session))
+                .sorted(Comparator.comparing(id ->
+                        tracker.filter(launches -> launches.isLaunched(id)).isPresent()))
                 .limit(count)
                 .toList();
         JobClaim claim = new JobClaim(UUID.randomUUID().toString(), null);
         List<Optional<Rejection>> rejections =
                 executeCommands(Lists.transform(surplus, id -> new Command.ClaimSession(id, claim)));
-        executeCommands(IntStream.range(0, surplus.size())
+        Set<SessionId> claimed = IntStream.range(0, surplus.size())
                 .filter(index -> rejections.get(index).isEmpty())
-                .<Command>mapToObj(index -> new Command.CloseSession(surplus.get(index), 0L))
-                .toList());
+                .mapToObj(surplus::get)
+                .collect(Collectors.toSet());
+        // No job has started these builds, so they end as cancelled, not as lost.
+        List<Command> commands = new ArrayList<>();
+        for (JobSessions.WaitingBuild build : sessions.waitingBuilds()) {
+            if (claimed.contains(build.session())) {
+                commands.add(new Command.PreemptBuild(build.id()));
+                commands.add(
+                        new Command.FinishBuild(build.id(), build.session(), BuildReport.of(BuildResult.CANCELLED)));
+            }
+        }
+        claimed.forEach(session -> commands.add(new Command.CloseSession(session, 0L)));
+        executeCommands(commands);
     }
 
     private List<Optional<Rejection>> executeCommands(List<Command> commands) {

@@ -21,9 +21,18 @@ import java.util.Set;
  * @param workerNames the names of all job sessions, claimed or not
  * @param idleSessions the unclaimed sessions without a build, oldest first
  * @param waitingBuilds the builds of unclaimed sessions, oldest first
+ * @param claimedSessions the sessions whose job has started
+ * @param hasActiveWorker whether a permanent worker or a started job accepts builds
+ * @param freeWorkerSlotCount the free slots of permanent workers that accept builds
  */
 record JobSessions(
-        int maxCount, Set<String> workerNames, List<SessionId> idleSessions, List<WaitingBuild> waitingBuilds) {
+        int maxCount,
+        Set<String> workerNames,
+        List<SessionId> idleSessions,
+        List<WaitingBuild> waitingBuilds,
+        Set<SessionId> claimedSessions,
+        boolean hasActiveWorker,
+        int freeWorkerSlotCount) {
     record WaitingBuild(SessionId session, BuildId id, boolean cancelling) {}
 
     static JobSessions readQueue(QueueView queue) {
@@ -31,11 +40,14 @@ record JobSessions(
         Set<String> workerNames = new HashSet<>();
         List<SessionId> idleSessions = new ArrayList<>();
         List<WaitingBuild> waitingBuilds = new ArrayList<>();
+        Set<SessionId> claimedSessions = new HashSet<>();
         for (WorkerSession session : ledger.getSessions()) {
             if (session.id().isJobSession()) {
                 workerNames.add(session.workerName());
             }
-            if (session.isUnclaimed()) {
+            if (session.claim() != null) {
+                claimedSessions.add(session.id());
+            } else if (session.isUnclaimed()) {
                 List<Build> builds = ledger.getSessionBuilds(session.id());
                 builds.forEach(build -> waitingBuilds.add(new WaitingBuild(
                         session.id(), build.getId(), build.getRecord().state() == BuildState.CANCELLING)));
@@ -49,6 +61,12 @@ record JobSessions(
                 queue.getRulesVersion() >= RulesVersion.V2 ? ledger.getBudget() : 0,
                 workerNames,
                 idleSessions,
-                waitingBuilds);
+                waitingBuilds,
+                claimedSessions,
+                ledger.streamActiveSessions().anyMatch(session -> !session.isUnclaimed()),
+                ledger.streamActiveSessions()
+                        .filter(session -> !session.id().isJobSession())
+                        .mapToInt(ledger::countFreeSlots)
+                        .sum());
     }
 }

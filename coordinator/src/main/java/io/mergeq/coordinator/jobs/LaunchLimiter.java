@@ -15,6 +15,7 @@ final class LaunchLimiter {
     private final Deque<Long> launchTimesMs = new ArrayDeque<>();
     private final Backoff backoff = new Backoff(MIN_BACKOFF_MS, MAX_BACKOFF_MS);
     private int activeCount;
+    private int failedAttemptCount;
     private long pausedUntilMs = Long.MIN_VALUE;
 
     LaunchLimiter(int maxLaunchesPerMinute) {
@@ -40,8 +41,18 @@ final class LaunchLimiter {
         activeCount--;
         if (succeeded) {
             backoff.resetDelay();
+            failedAttemptCount = 0;
         } else if (nowMs >= pausedUntilMs) {
             pausedUntilMs = nowMs + backoff.takeDelayMs();
+            failedAttemptCount++;
         }
+    }
+
+    /** Returns how many builds may wait for a launch. Once a retry has failed too, only the next attempt needs one. */
+    synchronized int getWaitingLimit(long nowMs) {
+        if (failedAttemptCount < 2) {
+            return Integer.MAX_VALUE;
+        }
+        return nowMs < pausedUntilMs || activeCount > 0 ? 0 : 1;
     }
 }

@@ -1,15 +1,18 @@
 package io.mergeq.coordinator.jobs;
 
+import com.google.common.collect.Lists;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.Values;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SessionId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 final class LaunchTracker {
     private static final Logger LOGGER = LoggerFactory.getLogger(LaunchTracker.class);
+
+    /** The start timeout divided by this is how long a build waits for its job while a permanent worker is idle. */
+    private static final int TIMEOUT_PER_SHORT_WAIT = 10;
 
     private final Launcher launcher;
     private final Function<SessionId, Token> ticketIssuer;
@@ -40,6 +47,12 @@ final class LaunchTracker {
     private final Map<SessionId, Long> waitingSinceMs = new HashMap<>();
 
     private final Set<SessionId> launchedSessions = ConcurrentHashMap.newKeySet();
+
+    private final Map<BuildId, Long> firstSeenAtMs = new HashMap<>();
+    private long lastClaimAtMs = Long.MIN_VALUE;
+
+    /** When a start timeout last passed without any claim, or null if a job has started since. */
+    private @Nullable Long stalledAtMs;
 
     LaunchTracker(
             LauncherConfig config,
@@ -61,6 +74,10 @@ final class LaunchTracker {
      */
     List<Command> launchJobs(JobSessions sessions) {
         long nowMs = monotonicTimeMs.getAsLong();
+        if (!Collections.disjoint(sessions.claimedSessions(), waitingSinceMs.keySet())) {
+            lastClaimAtMs = nowMs;
+            stalledAtMs = null;
+        }
         Set<SessionId> waitingSessions = new HashSet<>();
         for (SessionId session : sessions.idleSessions()) {
             if (launchedSessions.contains(session) && !hasTimedOut(session, nowMs)) {
@@ -75,6 +92,9 @@ final class LaunchTracker {
             } else if (hasTimedOut(build.session(), nowMs)) {
                 LOGGER.warn("No job started for build {} within {}", build.id(), Values.formatDuration(startTimeout));
                 commands.add(new Command.PreemptBuild(build.id()));
+                if (nowMs - startTimeout.toMillis() >= lastClaimAtMs) {
+                    stalledAtMs = nowMs;
+                }
                 continue;
             }
             waitingSessions.add(build.session());
@@ -86,7 +106,43 @@ final class LaunchTracker {
         }
         waitingSinceMs.keySet().retainAll(waitingSessions);
         launchedSessions.retainAll(waitingSessions);
+        if (commands.isEmpty()) {
+            commands.addAll(moveBuildsToWorkers(sessions, nowMs));
+        }
         return commands;
+    }
+
+    /**
+     * Returns how many unclaimed sessions may be open. While the CI system refuses jobs or starts none, their builds would
+     * only be withheld from the slots that work, so one session remains to find out when it has recovered.
+     */
+    long getUnclaimedLimit(JobSessions sessions) {
+        long nowMs = monotonicTimeMs.getAsLong();
+        if (!sessions.hasActiveWorker()) {
+            return Integer.MAX_VALUE;
+        }
+        long limit = launchedSessions.size() + (long) limiter.getWaitingLimit(nowMs);
+        return stalledAtMs == null ? limit : Math.min(limit, nowMs - stalledAtMs < getShortWaitMs() ? 0 : 1);
+    }
+
+    boolean isLaunched(SessionId session) {
+        return launchedSessions.contains(session);
+    }
+
+    /** The ledger prefers a permanent worker when such a build is funded again. Its job can run another build. */
+    private List<Command> moveBuildsToWorkers(JobSessions sessions, long nowMs) {
+        List<BuildId> builds = Lists.transform(sessions.waitingBuilds(), JobSessions.WaitingBuild::id);
+        firstSeenAtMs.keySet().retainAll(Set.copyOf(builds));
+        builds.forEach(build -> firstSeenAtMs.putIfAbsent(build, nowMs));
+        return builds.stream()
+                .filter(build -> nowMs - firstSeenAtMs.getOrDefault(build, nowMs) >= getShortWaitMs())
+                .limit(sessions.freeWorkerSlotCount())
+                .<Command>map(Command.PreemptBuild::new)
+                .toList();
+    }
+
+    private long getShortWaitMs() {
+        return startTimeout.toMillis() / TIMEOUT_PER_SHORT_WAIT;
     }
 
     private boolean hasTimedOut(SessionId session, long nowMs) {

@@ -60,6 +60,9 @@ public final class WorkerGateway {
             if (dispatcher.getLedger().findChargedBuild(report.build()) != null) {
                 executeCommand(new Command.FinishBuild(report.build(), session, report.report()), () -> {});
             }
+            if (report.closesSession()) {
+                receiveMessage(stream, new WorkerMessage.CloseSession(session, true));
+            }
         } else if (message instanceof WorkerMessage.CloseSession close) {
             executeCommand(
                     new Command.CloseSession(session, close.shutdown() ? Long.valueOf(0) : null),

@@ -22,6 +22,9 @@ class LaunchTrackerTest {
     private final List<String> tickets = new ArrayList<>();
     private long nowMs;
     private boolean failing;
+    private boolean hasActiveWorker;
+    private int freeWorkerSlotCount;
+    private Set<SessionId> claimedSessions = Set.of();
     private final LaunchTracker tracker = new LaunchTracker(
             new LauncherConfig(new LauncherConfig.ShellCommand("true"), 10, 2, START_TIMEOUT),
             (ticket, build) -> {
@@ -54,7 +57,7 @@ class LaunchTrackerTest {
         assertThat(runStep(1, createBuild("a", 1, true)))
                 .containsExactly(new Command.FinishBuild(
                         new BuildId(1), new SessionId("a"), BuildReport.of(BuildResult.CANCELLED)));
-        tracker.launchJobs(new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of()));
+        tracker.launchJobs(new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, 0));
         runStep(2, createBuild("a", 2, false));
         assertThat(tickets).containsExactly("a");
     }
@@ -82,9 +85,68 @@ class LaunchTrackerTest {
         assertThat(tickets).containsExactly("a", "a");
     }
 
+    @Test
+    void withdrawsSessionsFromTheSecondRefusalUntilALaunchSucceeds() {
+        failing = true;
+        hasActiveWorker = true;
+
+        runStep(0, createBuild("a", 1, false));
+        assertThat(getLimitAt(1)).isGreaterThanOrEqualTo(Integer.MAX_VALUE);
+        runStep(1_000, createBuild("a", 1, false));
+        assertThat(getLimitAt(1_001)).isZero();
+        assertThat(getLimitAt(60_000)).isOne();
+        failing = false;
+        runStep(60_000, createBuild("b", 2, false));
+        assertThat(getLimitAt(60_001)).isGreaterThanOrEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void withdrawsSessionsWhileNoJobStartsAndAWorkerCanBuild() {
+        long timeoutMs = START_TIMEOUT.toMillis();
+        runStep(0, createBuild("a", 1, false));
+        runStep(timeoutMs, createBuild("a", 1, false));
+        assertThat(getLimitAt(timeoutMs)).isEqualTo(Integer.MAX_VALUE);
+
+        hasActiveWorker = true;
+        assertThat(getLimitAt(timeoutMs)).isZero();
+        runStep(timeoutMs + 30_000, createBuild("b", 2, false));
+        assertThat(getLimitAt(nowMs)).isOne();
+        claimedSessions = Set.of(new SessionId("b"));
+        runStep(nowMs + 1);
+        assertThat(getLimitAt(nowMs)).isGreaterThanOrEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void movesOldestWaitingBuildToIdleWorker() {
+        JobSessions.WaitingBuild[] builds = {createBuild("a", 1, false), createBuild("b", 2, false)};
+        freeWorkerSlotCount = 1;
+        runStep(0, builds);
+
+        assertThat(runStep(29_999, builds)).isEmpty();
+        assertThat(runStep(30_000, builds)).containsExactly(new Command.PreemptBuild(new BuildId(1)));
+        freeWorkerSlotCount = 0;
+        assertThat(runStep(30_001, builds)).isEmpty();
+    }
+
     private List<Command> runStep(long timeMs, JobSessions.WaitingBuild... builds) {
         nowMs = timeMs;
-        return tracker.launchJobs(new JobSessions(builds.length, Set.of(), List.of(), List.of(builds)));
+        return tracker.launchJobs(createSessions(builds));
+    }
+
+    private JobSessions createSessions(JobSessions.WaitingBuild... builds) {
+        return new JobSessions(
+                builds.length,
+                Set.of(),
+                List.of(),
+                List.of(builds),
+                claimedSessions,
+                hasActiveWorker,
+                freeWorkerSlotCount);
+    }
+
+    private long getLimitAt(long timeMs) {
+        nowMs = timeMs;
+        return tracker.getUnclaimedLimit(createSessions());
     }
 
     private static JobSessions.WaitingBuild createBuild(String session, long id, boolean cancelling) {

@@ -14,6 +14,7 @@ import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.Verdict;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -91,12 +92,23 @@ final class AdvanceChecks implements Monitor {
                 || queue.getAttribution().getOutage() != null
                 || !round.isDue(lastFundedAtMs + buildDurationMs / limit)
                 || !round.hasUnusedBudget()
-                || checks.listRunningChecks(Purpose.PERIODIC).size() >= limit) {
+                || checks.listRunningChecks(Purpose.PERIODIC).size() >= limit
+                || areMostBuildsWaiting(ledger)) {
             return;
         }
         TargetSet targets = new TargetSet();
         uncoveredHeads.forEach(head -> targets.addAll(head.getSpec().targets()));
         ChangeId trigger = uncoveredHeads.iterator().next().getId();
         checks.fundCheck(round, Purpose.PERIODIC, targets.toList(), trigger, Set.of());
+    }
+
+    /** While most builds wait for CI jobs, the slots that work are too few for checks in advance. */
+    private static boolean areMostBuildsWaiting(SlotLedger ledger) {
+        long waitingCount = ledger.getChargedBuilds().stream()
+                .filter(build -> Objects.requireNonNull(
+                                ledger.findSession(build.getSpec().session()))
+                        .isUnclaimed())
+                .count();
+        return 2 * waitingCount > ledger.getChargedBuilds().size();
     }
 }

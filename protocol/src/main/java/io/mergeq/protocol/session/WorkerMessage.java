@@ -29,8 +29,18 @@ public sealed interface WorkerMessage {
         }
     }
 
-    /** States that a build has stopped or will never start. It is resent until a grant omits the build. */
-    record ReportBuild(SessionId session, BuildId build, BuildReport report) implements WorkerMessage {}
+    /**
+     * States that a build has stopped or will never start. It is resent until a grant omits the build.
+     *
+     * @param closesSession whether this also states a {@link CloseSession} for a shutdown. After two separate messages, the
+     *     leader could fund a build on the free slot, and lose it
+     */
+    record ReportBuild(SessionId session, BuildId build, BuildReport report, boolean closesSession)
+            implements WorkerMessage {
+        public ReportBuild(SessionId session, BuildId build, BuildReport report) {
+            this(session, build, report, false);
+        }
+    }
 
     /**
      * States that every build of the session has stopped and that none will start.

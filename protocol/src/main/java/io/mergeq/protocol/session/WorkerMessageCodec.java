@@ -21,6 +21,7 @@ public final class WorkerMessageCodec {
                     .addAllKnownBuilds(encodeBuildIds(heartbeat.knownBuilds()));
         } else if (message instanceof WorkerMessage.ReportBuild report) {
             builder.getReportBuildBuilder()
+                    .setClosesSession(report.closesSession())
                     .setBuildId(report.build().value())
                     .setReport(Mappers.BUILD_REPORT.encodeValue(report.report()));
         } else if (message instanceof WorkerMessage.CloseSession close) {
@@ -48,7 +49,8 @@ public final class WorkerMessageCodec {
                         session,
                         new BuildId(message.getReportBuild().getBuildId()),
                         Mappers.BUILD_REPORT.decodeMessage(
-                                message.getReportBuild().getReport()));
+                                message.getReportBuild().getReport()),
+                        message.getReportBuild().getClosesSession());
             case CLOSE_SESSION ->
                 new WorkerMessage.CloseSession(
                         session, message.getCloseSession().getShutdown());

@@ -206,7 +206,7 @@ class CommandBuildExecutorTest {
             assertThat(log.lines())
                     .allMatch(
                             line -> line.matches(
-                                    "mergeq: .*|(PATH|HOME|USER|LOGNAME|SHELL|TMPDIR|TZ|LANG|LC_.*|JAVA_HOME|CI|MERGEQ_.*|PWD|SHLVL|_)=.*"));
+                                    "mergeq: .*|(PATH|HOME|USER|LOGNAME|SHELL|TMPDIR|TZ|LANG|LC_.*|JAVA_HOME|CI|CCACHE_REMOTE_STORAGE|MERGEQ_.*|PWD|SHLVL|_)=.*"));
         }
     }
 
