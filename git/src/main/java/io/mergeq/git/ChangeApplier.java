@@ -66,7 +66,9 @@ public final class ChangeApplier {
     public ApplyResult applyFetchedChanges(
             String mainlineCommit, List<BuildRequest.TreeChange> changes, long commitTimeS) throws GitException {
         try (DisjointMerger disjointMerger = new DisjointMerger(mirror)) {
-            return mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger);
+            ApplyResult result = mergeChanges(mainlineCommit, changes, commitTimeS, disjointMerger);
+            disjointMerger.awaitWrites();
+            return result;
         }
     }
 
@@ -86,6 +88,9 @@ public final class ChangeApplier {
             ChangeSources.Source source = sources.getSource(index);
             ChangeId id = source.id();
             GitChange change = source.change();
+            if (change.stackParent() != null || !change.squashedBases().isEmpty()) {
+                disjointMerger.awaitWrites();
+            }
             Restoration restoration = restoreRevertedBases(change, mainlineCommit, tip, tree);
             TreeMerger.Merge merge = restoration.merge();
             if (merge.clean()) {
@@ -116,9 +121,11 @@ public final class ChangeApplier {
         String commit = source.change().commit();
         Optional<String> mergedTree =
                 source.mergeBase().run().flatMap(base -> disjointMerger.tryMerge(tree, base, commit));
-        return mergedTree.isPresent()
-                ? new TreeMerger.Merge(mergedTree.get(), true, List.of())
-                : merger.mergeCommit(tree, source.bases(), commit);
+        if (mergedTree.isPresent()) {
+            return new TreeMerger.Merge(mergedTree.get(), true, List.of());
+        }
+        disjointMerger.awaitWrites();
+        return merger.mergeCommit(tree, source.bases(), commit);
     }
 
     /** Merges the landed commits of the branch again if they have been reverted, as {@code git merge} would. */

@@ -7,7 +7,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DisjointMerger implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_CACHED_ENTRIES = 20_000;
+    private static final int MAX_PENDING_WRITES = 64;
     private static final int ID_BYTES = 20;
     private static final String TREE_MODE = "40000";
 
@@ -39,6 +42,7 @@ final class DisjointMerger implements AutoCloseable {
             .<String, SortedMap<String, Entry>>weigher((id, entries) -> entries.size())
             .build();
 
+    private final Map<String, GitTask<String>> pendingWrites = new HashMap<>();
     private @Nullable TreeReader reader;
     private boolean hasFailed;
 
@@ -62,6 +66,14 @@ final class DisjointMerger implements AutoCloseable {
             hasFailed = true;
             return Optional.empty();
         }
+    }
+
+    /** Trees are written in the background. Git can read the results of {@link #tryMerge} once this has returned. */
+    void awaitWrites() throws GitException {
+        for (GitTask<String> write : pendingWrites.values()) {
+            write.run();
+        }
+        pendingWrites.clear();
     }
 
     @Override
@@ -108,6 +120,9 @@ final class DisjointMerger implements AutoCloseable {
     private SortedMap<String, Entry> readEntries(String revision) throws IOException {
         SortedMap<String, Entry> entries = trees.getIfPresent(revision);
         if (entries == null) {
+            if (pendingWrites.containsKey(revision)) {
+                awaitWrites();
+            }
             if (reader == null) {
                 reader = new TreeReader(mirror.getGit(), TIMEOUT);
             }
@@ -147,8 +162,20 @@ final class DisjointMerger implements AutoCloseable {
                 .append(key, 0, key.length() - (key.endsWith("/") ? 1 : 0))
                 .append('\0')
                 .append(entry.id()));
-        String id = mirror.getObjectFiles()
-                .writeLooseObject(("tree " + content.length() + "\0" + content).getBytes(ISO_8859_1));
+        byte[] object = ("tree " + content.length() + "\0" + content).getBytes(ISO_8859_1);
+        String id = ObjectFiles.computeId(object);
+        if (pendingWrites.size() >= MAX_PENDING_WRITES) {
+            awaitWrites();
+        }
+        pendingWrites.computeIfAbsent(
+                id,
+                unused -> GitTask.startTask(() -> {
+                    try {
+                        return mirror.getObjectFiles().writeLooseObject(object);
+                    } catch (IOException e) {
+                        throw new GitException("cannot write the tree " + id + ": " + e);
+                    }
+                }));
         trees.put(id, entries);
         return id;
     }

@@ -28,9 +28,13 @@ record ObjectFiles(Path directory) {
     private static final Pattern COMMIT_GRAPH_PATH = Pattern.compile("info/commit-graph(s/.*\\.graph)?");
     private static final int CHECKSUM_BYTES = 20;
 
+    static String computeId(byte[] object) {
+        return HexFormat.of().formatHex(createDigest().digest(object));
+    }
+
     /** Writes {@code object}, which starts with its header, and returns its id. Like git, it does not sync the file. */
     String writeLooseObject(byte[] object) throws IOException {
-        String id = HexFormat.of().formatHex(createDigest().digest(object));
+        String id = computeId(object);
         Path temporaryFile = Files.createTempFile(directory, "tmp_obj_", "");
         try (OutputStream stream = new DeflaterOutputStream(Files.newOutputStream(temporaryFile))) {
             stream.write(object);

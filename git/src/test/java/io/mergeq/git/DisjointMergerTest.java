@@ -50,6 +50,7 @@ class DisjointMergerTest {
                 Optional<String> tree = merger.tryMerge(ids.get(0), ids.get(1), ids.get(2));
                 if (tree.isPresent()) {
                     mergedCount++;
+                    merger.awaitWrites();
                     assertThat(new TreeMerger(mirror).mergeCommit(ids.get(0), List.of(ids.get(1)), ids.get(2)))
                             .as("trial %d", trial)
                             .isEqualTo(new TreeMerger.Merge(tree.get(), true, List.of()));

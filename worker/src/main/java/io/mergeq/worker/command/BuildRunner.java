@@ -68,8 +68,10 @@ final class BuildRunner {
     BuildReport runBuild(BuildRequest request, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
         int generation = mirror.getGeneration();
+        Workspace workspace = freeWorkspaces.takeFirst();
         try {
-            BuildReport report = runSteps(request, control, log);
+            workspace.startCleaning();
+            BuildReport report = runSteps(request, workspace, control, log);
             // The build's own git commands read the mirror's objects.
             return report.result() == BuildResult.FAILED && !mirror.isIntactSince(generation) ? MIRROR_DAMAGED : report;
         } catch (GitException e) {
@@ -77,10 +79,13 @@ final class BuildRunner {
                 return MIRROR_DAMAGED;
             }
             throw e;
+        } finally {
+            workspace.releaseCache();
+            freeWorkspaces.addFirst(workspace);
         }
     }
 
-    private BuildReport runSteps(BuildRequest request, BuildControl control, BoundedLog log)
+    private BuildReport runSteps(BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
         String mainlineCommit = request.mainlineCommit();
         if (mainlineCommit == null) {
@@ -113,18 +118,22 @@ final class BuildRunner {
             targets = diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : targets;
         }
         BuildReport report =
-                applied.addRestorationMessage(request, buildCommit(request, applied, targets, control, log));
+                applied.addRestorationMessage(request, buildCommit(request, workspace, applied, targets, control, log));
         // A named target would blame the head, although a diverged dependency may have broken it.
         return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }
 
     private BuildReport buildCommit(
-            BuildRequest request, ApplyResult applied, List<String> targets, BuildControl control, BoundedLog log)
+            BuildRequest request,
+            Workspace workspace,
+            ApplyResult applied,
+            List<String> targets,
+            BuildControl control,
+            BoundedLog log)
             throws IOException, InterruptedException {
         String commit = applied.tip();
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
-        Workspace workspace = freeWorkspaces.takeFirst();
         try {
             if (!control.isStopRequested()) {
                 workspace.prepareCache(origins, request.kind() == BuildKind.MAINLINE_CHECK);
@@ -149,9 +158,6 @@ final class BuildRunner {
                 return createReport(BuildResult.FAILED, "cannot check out the tree: " + e.getMessage());
             }
             throw e;
-        } finally {
-            workspace.releaseCache();
-            freeWorkspaces.addFirst(workspace);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.mergeq.worker.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
 import io.mergeq.git.GitResult;
+import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
@@ -13,11 +13,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,8 +53,11 @@ final class Checkout {
     private final Git git;
     private final List<Checkout> submoduleCheckouts = new ArrayList<>();
 
-    /** Whether the next reset may keep files. It is null until this process has used the directory. */
-    private @Nullable Boolean isReusable;
+    /** Whether this process has completed the latest reset. */
+    private boolean isComplete;
+
+    /** Returns whether the next reset may keep files. It is null if no cleaning has started since the latest reset. */
+    private @Nullable GitTask<Boolean> cleaning;
 
     Checkout(Path directory, Path gitDirectory, Mirror mirror) {
         this.directory = directory;
@@ -67,37 +70,40 @@ final class Checkout {
                 .withVariable("MERGEQ_MIRROR", mirror.getDirectory().toString());
     }
 
-    /** Makes the working tree equal to {@code commit}, with its submodules and no other file. */
-    void resetToCommit(String commit, String mainlineCommit) throws IOException, InterruptedException {
-        Path validityFile = gitDirectory.resolve("validity");
-        String bootId = FileTrees.readBootId();
-        // After a power loss, a file may match the index without its content. The git directory names the mirror's
-        // path.
-        byte[] validity = (bootId + getObjectDirectory()).getBytes(UTF_8);
-        if (isReusable == null) {
-            isReusable = !bootId.isEmpty()
-                    && Files.exists(validityFile)
-                    && Arrays.equals(Files.readAllBytes(validityFile), validity);
+    /** Starts to remove what the previous build left. That needs no commit, so it can overlap the fetch and the merges. */
+    void startCleaning() {
+        if (cleaning == null) {
+            cleaning = GitTask.startTask(this::tryCleanTree);
         }
-        Files.deleteIfExists(validityFile);
-        resetTree(commit, mainlineCommit);
+    }
+
+    /**
+     * Makes the working tree equal to {@code commit}, with its submodules and no other file.
+     *
+     * @param rewritesFiles whether to write every file again, so that each is newer than any output of an earlier build
+     */
+    void resetToCommit(String commit, String mainlineCommit, boolean rewritesFiles)
+            throws IOException, InterruptedException {
+        startCleaning();
+        GitTask<Boolean> startedCleaning = Objects.requireNonNull(cleaning);
+        cleaning = null;
+        boolean isClean = startedCleaning.run();
+        isComplete = false;
+        Files.deleteIfExists(getValidityFile());
+        resetTree(commit, mainlineCommit, isClean && !rewritesFiles);
         checkOutSubmodules(commit, mainlineCommit, Set.of());
         FileTrees.recordTimestamp(getTimestampPath());
-        Files.write(validityFile, validity);
+        Files.writeString(getValidityFile(), formatValidity());
+        isComplete = true;
     }
 
-    /** Makes the next reset write every file again, so that each is newer than any output of an earlier build. */
-    void discardFiles() {
-        isReusable = false;
-    }
-
-    private void resetTree(String commit, String mainlineCommit) throws IOException, InterruptedException {
-        if (!Boolean.TRUE.equals(isReusable) || !tryIncrementalReset(commit)) {
+    private void resetTree(String commit, String mainlineCommit, boolean keepsFiles)
+            throws IOException, InterruptedException {
+        if (!keepsFiles || !tryIncrementalReset(commit)) {
             FileTrees.deletePaths(gitDirectory, directory);
             Files.createDirectories(directory);
             createGitDirectory(gitDirectory, commit, WORKER_CONFIG);
             checkOutCommit(commit);
-            isReusable = true;
         }
         Path buildGitDirectory = directory.resolve(".git");
         createGitDirectory(buildGitDirectory, commit, BUILD_CONFIG);
@@ -116,18 +122,43 @@ final class Checkout {
                 .toList();
     }
 
-    private boolean tryIncrementalReset(String commit) throws InterruptedException {
-        if (!Files.exists(gitDirectory.resolve("index")) || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
-            return false;
-        }
+    private boolean tryCleanTree() throws GitException {
         try {
-            if (changesAttributes(commit) || !FileTrees.tryUndoModifications(directory, getTimestampPath())) {
+            if (!(isComplete || isLeftByEarlierProcess())
+                    || !Files.exists(gitDirectory.resolve("index"))
+                    || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
+                    || !FileTrees.tryUndoModifications(directory, getTimestampPath())) {
                 return false;
             }
             untrackSubmodules();
             git.runCommand("clean", "-ffdxq");
+            return true;
+        } catch (IOException e) {
+            LOGGER.warn("Recreating the checkout {}, which cannot be cleaned: {}", directory, e.getMessage());
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new GitException("interrupted while cleaning " + directory);
+        }
+    }
+
+    /** Files from before a reboot are not reused: after a power loss, one may match the index without its content. */
+    private boolean isLeftByEarlierProcess() throws IOException {
+        return !FileTrees.readBootId().isEmpty()
+                && Files.exists(getValidityFile())
+                && Files.readString(getValidityFile()).equals(formatValidity());
+    }
+
+    /** The git directory names the mirror's path, so it is invalid once the data directory has moved. */
+    private String formatValidity() throws IOException {
+        return FileTrees.readBootId() + getObjectDirectory();
+    }
+
+    private boolean tryIncrementalReset(String commit) {
+        try {
             // Git only warns about a file that it cannot delete.
-            return !checkOutCommit(commit).errorOutput().contains("unable to");
+            return !changesAttributes(commit)
+                    && !checkOutCommit(commit).errorOutput().contains("unable to");
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}: {}", directory, e.getMessage());
             return false;
@@ -167,7 +198,7 @@ final class Checkout {
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
                         mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
-                checkout.resetTree(submodule.commit(), submodule.commit());
+                checkout.resetTree(submodule.commit(), submodule.commit(), false);
                 checkout.checkOutSubmodules(submodule.commit(), landedCommitsByPath.get(submodule.path()), landedUrls);
                 submoduleCheckouts.add(checkout);
             }
@@ -192,6 +223,10 @@ final class Checkout {
                 getObjectDirectory() + "\n");
         Files.writeString(path.resolve("HEAD"), commit + "\n");
         Files.writeString(path.resolve("config"), config);
+    }
+
+    private Path getValidityFile() {
+        return gitDirectory.resolve("validity");
     }
 
     private Path getTimestampPath() {

@@ -100,6 +100,11 @@ final class Workspace {
         return getBuildDirectory().resolve("error-locations");
     }
 
+    /** See {@link Checkout#startCleaning}. */
+    void startCleaning() {
+        checkout.startCleaning();
+    }
+
     /** Selects the cached files that the next build sees. It precedes {@link #prepareBuild}. */
     void prepareCache(BuildOrigins origins, boolean isMainlineCheck) throws IOException, InterruptedException {
         layer = caches.startLayer(index, origins);
@@ -107,7 +112,6 @@ final class Workspace {
         rerunsTests = isMainlineCheck;
         if (rerunsTests) {
             TestResultCaches.addSettings(layer);
-            checkout.discardFiles();
         }
     }
 
@@ -135,7 +139,7 @@ final class Workspace {
     /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
     void prepareBuild(String commit, String mainlineCommit, String command, List<String> targets)
             throws IOException, InterruptedException {
-        checkout.resetToCommit(commit, mainlineCommit);
+        checkout.resetToCommit(commit, mainlineCommit, rerunsTests);
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), ShellScript.createScript(command));
