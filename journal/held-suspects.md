@@ -1,0 +1,53 @@
+# Holding suspects
+
+## Problem
+
+A change that was almost certainly unsound kept hundreds of passed changes waiting until a build proved it. A prototype that simply
+failed such a change gained 13% on `mixed`, and moving it to the tail gained nothing.
+
+## Design
+
+`HoldSuspect` takes the change out of the graph. The state machine releases it to the tail once its former dependencies are final, so
+no policy can leave a change held. The hold invalidates its builds, which keeps P2 and the evidence for a failure as they were. The
+planner carries the probability, the failing target and the possible partners across the hold.
+
+## Measurements
+
+Each figure is the change in p99 against no holds, on 200 seeds of `mixed` and 100 of `peak`, with exact inference and before the
+policy was refitted. Ages are in mean build durations. Standard errors are in parentheses.
+
+| Rule | `mixed` | `peak` | Holds per run of `peak` | Its p95 time to fail (49 without) |
+| --- | --- | --- | --- | --- |
+| Risk over 85%, blocks a passed change older than 1.8; no probe after the release | +0.1% (1.1) | +29% (1.5) | 72 | 129 |
+| The same with that probe | -1.7% (1.2) | -0.8% (0.7) | 42 | 75 |
+| Older than 2.4 | -2.5% (0.8) | -0.6% (0.5) | 10 | 50 |
+| Older than 2.4, risk over 50% | -3.2% (0.9) | -1.2% (0.6) | 11 | 51 |
+| Older than 2.4, and also any undecided suspect over 50% at age 2.6 | -1.8% (1.0) | -0.1% (0.6) | 13 | 52 |
+
+The first row also held undecided suspects. Holding every suspect over 90% at age 2, blocking or not, made 300 holds per run of `mixed`
+and tripled the time to fail.
+
+Holding a probable intermittent defect at age 1.5 gained 8.6% (2.4) on 100 seeds of `intermittent`, and 1.1% (1.0) on `mixed`. At a
+threshold of 50% it also held six sound changes per run, and the maximum latency rose from 83 to 136 minutes. The threshold is now higher.
+
+FINAL
+
+The gain is far below the prototype's. Exact inference had removed much of the waiting, and the prototype omitted the builds and the
+time that a held change still needs. A sound change that is held lands about an hour later, so holds trade the maximum for p99. The
+fit, whose loss includes the maximum and the time to fail, moved the age for blocking suspects up.
+
+## Mistakes
+
+- **No second failure after the release.** The dependents' builds omit a known defect, so nothing confirmed its one matching failure,
+  and the planner took that path for decided. Every held change was held again, and finally blocked the queue for a whole build. A probe
+  of the change alone now starts at the release.
+- **Failing a change whose prerequisite was held.** The first fix relied on the planner's memory, and missed a new leader and a held
+  stack child. It now reads the queue. One case remains: a new leader fails a change that never passed with the held one, if its
+  failures make it 98.3% likely to be unsound.
+- **Two deadlocks between held stacks,** found by a second reader. A suspect now waits for the whole stacks of earlier suspects.
+
+## Not built
+
+- Keeping a suspect's failures valid across the hold. It would save one probe, but a restored replica would have to rebuild their trees.
+- Failing a released suspect ahead of its new dependencies, by a move in the same transition. It would never block anyone, and might
+  allow earlier holds.
