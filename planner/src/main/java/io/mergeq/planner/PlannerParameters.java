@@ -168,7 +168,7 @@ public record PlannerParameters(
             /* maxPooledChangeRisk= */ 0.0206,
             /* maxFirstProbeRisk= */ 0.0469,
             /* maxProbeRisk= */ 0.435,
-            /* minSlotPrice= */ 0.035,
+            /* minSlotPrice= */ 0.025,
             /* maxSlotPrice= */ 5.31,
             /* reserveShare= */ 0.0288,
             /* preemptionMargin= */ 2.74,

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the queue's events: it maintains the heads, passes results to the outcome model, and learns the priors. */
 final class QueueTracker implements QueueObserver {
+    /** A cause involves at most two changes, and the later entries of a hint are mostly wrong. */
+    private static final int MAX_HINT_COUNT = 2;
+
     private final QueueView queue;
     private final PlannerParameters parameters;
     private final FailurePriors priors = new FailurePriors();
@@ -306,14 +309,16 @@ final class QueueTracker implements QueueObserver {
             model.observePass(tracked.tree);
         } else if (record.result() == BuildResult.FAILED
                 && head.change.getConclusiveBuilds().contains(tracked.build)) {
-            BuildReport report = Objects.requireNonNull(record.completion()).report();
-            report.hintedChanges().stream()
+            List<ChangeId> hintedChanges =
+                    record.hintedChanges().stream().limit(MAX_HINT_COUNT).toList();
+            hintedChanges.stream()
                     .map(graph::findHead)
                     .filter(Objects::nonNull)
                     .forEach(hinted -> hinted.hinted = true);
             model.observeFailure(
                     tracked.tree,
-                    report,
+                    record.failedTargets(),
+                    hintedChanges,
                     Math.pow(durations.getFlakeRatio(head.change, record), parameters.timingExponent()));
         } else {
             return;

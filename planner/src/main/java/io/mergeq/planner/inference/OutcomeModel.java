@@ -1,7 +1,6 @@
 package io.mergeq.planner.inference;
 
 import io.mergeq.core.ledger.BuildId;
-import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
@@ -228,13 +227,14 @@ public final class OutcomeModel {
      *
      * @param flakeFactor how many times likelier the build's duration is for a flake than for a real failure
      */
-    public void observeFailure(BuildTree tree, BuildReport report, double flakeFactor) {
+    public void observeFailure(
+            BuildTree tree, List<String> failedTargets, List<ChangeId> hintedChanges, double flakeFactor) {
         groups.addCredit();
-        tree.hintedChanges = report.hintedChanges();
+        tree.hintedChanges = hintedChanges;
         ChangeBelief head = tree.head;
         head.flakePrior = priors.getFlakeProbability(head.spec);
         // Of several failed targets, the one with the fewest changes has the fewest suspects.
-        TargetState named = report.failedTargets().stream()
+        TargetState named = failedTargets.stream()
                 .filter(name -> head.spec.affectsTarget(name) && !name.equals(ChangeSpec.ALL_TARGETS))
                 .map(targets::getOrCreateTarget)
                 .min(Comparator.comparing((TargetState target) -> target.group == null)
