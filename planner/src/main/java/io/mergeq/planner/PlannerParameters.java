@@ -58,7 +58,6 @@ package io.mergeq.planner;
  * @param holdProbability a suspect that is this likely to be unsound is held once it keeps a passed change from landing
  * @param blockingHoldAge the age from which that passed change may not wait
  * @param holdGracePeriod a suspect is not held if its verdict is expected within this time
- * @param maxSuspectProbeRisk the probability with which the dependencies on its target may fail a suspect's probe
  * @param intermittentLandShare the share of the suspected intermittent defects that are expected to land
  * @param progressExponent how fast a running build's value rises with its progress
  * @param priceMemory the weight of the recent mean price in the price of a slot, relative to that of the free slots
@@ -123,7 +122,6 @@ public record PlannerParameters(
         double holdProbability,
         double blockingHoldAge,
         double holdGracePeriod,
-        double maxSuspectProbeRisk,
         double intermittentLandShare,
         double progressExponent,
         double priceMemory,
@@ -187,7 +185,6 @@ public record PlannerParameters(
             /* holdProbability= */ 0.85,
             /* blockingHoldAge= */ 3.4,
             /* holdGracePeriod= */ 0.0636,
-            /* maxSuspectProbeRisk= */ 0,
             /* intermittentLandShare= */ 0.338,
             /* progressExponent= */ 2.45,
             /* priceMemory= */ 0.641,

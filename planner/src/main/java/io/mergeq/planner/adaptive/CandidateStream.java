@@ -136,8 +136,7 @@ final class CandidateStream {
                 || context.priors().areFailuresOpaque()) {
             return ProbeDesign.ALONE;
         }
-        ProbeDesign design = SuspectProbe.designProbe(head, dependencies, context.parameters());
-        return design != null ? design : ProbeDesign.of(head, dependencies, context.parameters());
+        return ProbeDesign.of(head, dependencies, context.parameters());
     }
 
     /**

@@ -40,6 +40,7 @@ final class PassRequirement {
         return capacity >= IDLE_SLOTS_PER_CHANGE ? IDLE_PASS_COUNT : Math.min(2, capacity);
     }
 
+    /** Returns the passes that {@code head} needs now. It stops treating the head as idle once that is urgent or the queue is busy. */
     static int computePassCount(Head head, PlanningContext context) {
         if (context.queue().getRulesVersion() < RulesVersion.V2) {
             return 1;

@@ -17,15 +17,10 @@ import java.util.SplittableRandom;
  * @param conflictCoverage the share of the head's untested conflicts that the probe exercises
  * @param pooledValue the expected information rate of the conflicts among the included dependencies that no running
  *     build will locate
- * @param chosenDependencies the dependencies that the probe includes in any case
  */
 record ProbeDesign(
-        double inclusionProbability,
-        double conclusiveProbability,
-        double conflictCoverage,
-        double pooledValue,
-        List<Head> chosenDependencies) {
-    static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0, List.of());
+        double inclusionProbability, double conclusiveProbability, double conflictCoverage, double pooledValue) {
+    static final ProbeDesign ALONE = new ProbeDesign(0, 1, 0, 0);
 
     /** A head with more attributed risk needs a clear result of its own, like one that has had no probe. */
     private static final double MAX_UNSUSPECTED_RISK = 0.1;
@@ -67,15 +62,13 @@ record ProbeDesign(
                 share,
                 Math.exp(-share * (singleRisk + share * pairRisk)),
                 untestedCount > ineligibleCount ? share * (1 - ineligibleCount / untestedCount) : 0,
-                share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount),
-                List.of());
+                share * share * uncoveredRisk * eligibleCount / (eligibleCount + ineligibleCount));
     }
 
     /** Draws the dependencies to include. The result is the same until another probe of {@code head} has finished. */
     List<Head> drawDependencies(Head head, Head[] dependencies, PlannerParameters parameters) {
         SplittableRandom random = new SplittableRandom(head.pathKey + head.finishedProbeCount);
-        List<Head> included = new ArrayList<>(chosenDependencies);
-        included.removeIf(dependency -> dependency.resolved);
+        List<Head> included = new ArrayList<>();
         for (Head dependency : dependencies) {
             if (isEligible(dependency, getSingleRisk(head, dependency), parameters)
                     && random.nextDouble() < inclusionProbability) {

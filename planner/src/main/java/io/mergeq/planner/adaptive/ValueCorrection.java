@@ -54,8 +54,8 @@ final class ValueCorrection {
     }
 
     double getProbeFactor(ProbeDesign probe) {
-        double doubt = probe.chosenDependencies().isEmpty() ? probe.inclusionProbability() : 1;
-        return computeFactor(parameters.probe().computeDotProduct(features), parameters.probe(), doubt);
+        return computeFactor(
+                parameters.probe().computeDotProduct(features), parameters.probe(), probe.inclusionProbability());
     }
 
     private double computeFactor(double headSum, FeatureWeights weights, double doubt) {
