@@ -40,9 +40,15 @@ figures are the mean slot times of three alternating rounds in milliseconds, on 
 | Make with ccache | Slots exchange ccache's entries | 1,275, 1,132, 1,064 | 1,500, 1,311, 1,373 | 1.21 |
 | Make with ccache | They exchange only new entries (kept) | 1,334, 1,216, 1,102 | 1,678, 1,404, 1,734 | 1.32 |
 
-The three variants differ by less than their rounds do, so the exchange's gain is not established on two slots. It is kept because without
-it every slot compiles every landed file. The remaining 0.2 to 0.4 s has not been profiled. Two causes are known: a build cannot use what a
-concurrent build of its dependency is compiling, and the overlay copies each entry whose time ccache updates. A cold build that writes
+The three variants differ by less than their rounds do, so that exchange of hard links had no established gain, and it was removed.
+
+A profile showed the cause: a build compiled 1.8 files on average, against 1.1 in release 0.3, because it could not use what a concurrent build
+of its dependency was compiling. In the quieter of two rounds, the time outside the command was equal. Mounting a running build's layer is undefined for an
+overlay. So each build now writes its new entries to a plain directory, which others read as ccache's remote storage if its code has
+landed or is among their dependencies. Three runs of two alternating rounds on four cores gave ratios of 1.06, 1.03 and 0.99. They include
+the overlaps of [build-start.md](build-start.md). The cost is that the variable overrides `remote_storage` in `ccache.conf`.
+
+A cold build that writes
 30,000 files took 13 to 15 s instead of 9 to 10 s.
 
 The target command now starts a build tool's server again after each unlanded tree. That cost has not been measured on a large workspace.

@@ -21,6 +21,25 @@ cancelling and unclaimed. For the same reason, it claims a surplus session itsel
 A ticket alone was meant to be the job's credential. But Buildbot, Jenkins and GitHub show job parameters to every reader, who could
 claim first. A claim also needs a token that only the CI machines have.
 
+## A CI system that fails
+
+`benchmarks/run ci-jobs`, in three alternating runs each. The first two rows have eight changes, one permanent slot and about 66 s.
+
+| Scenario | Release 0.3 | Now |
+| --- | --- | --- |
+| Launches are refused | 2, 2, 2 changes landed | all, in 28, 27, 28 s |
+| Jobs never start | 1, 1, 2 changes landed | all, in 47, 47, 48 s |
+| 30 changes, 6 s starts, 20 s builds, `--max-age=15s` | 10, 7, 8 builds lost; 41, 40, 40 s | none lost; 42, 41, 41 s |
+
+- The first guess for the lost builds was a slow start after the claim. The logs showed another cause: a job at its maximum age reported its
+  build, and the leader funded the next in the milliseconds before the session closed. The last report now closes the session too. That saves
+  no time, since the next build waits for a new job either way. A job that ends at its idle timeout can still lose such a race.
+- While launches are refused or no job starts, the leader closes the unclaimed sessions but one. Suspecting them instead would keep their
+  tickets valid, but the lease timers expire a suspected session. Only unit tests cover the closing after a start timeout.
+- A build that has waited for a tenth of the start timeout moves to an idle permanent worker.
+- Builds that waited for jobs counted toward the limit on checks in advance, which then took the working slots. Those checks now pause
+  while most builds wait. The benchmark is too small to show that by itself.
+
 ## Live logs
 
 Pushing every running log to the coordinators would hold up to 8 GiB on each at a budget of 8,000, for logs that nobody reads.
