@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit.driver.runner import Options, run_scenario
 from audit.driver.scenarios import create_scenarios
-from audit.driver.upgrade import RELEASED_COMMIT, build_release
+from audit.driver.upgrade import build_release
 from audit.record import read_record
 from audit.report import Outcome, print_report
 
@@ -32,7 +32,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     )
     parser.add_argument("--mergeq", type=Path, default=CHECKOUT / "mergeq", help="the executable")
     parser.add_argument(
-        "--previous-mergeq", type=Path, help=f"the executable to upgrade from (default: a build of {RELEASED_COMMIT})"
+        "--previous-mergeq", type=Path, help="the executable to upgrade from (default: a build of that release)"
     )
     parser.add_argument("--keep", action="store_true", help="keep the records and node logs of a passing run too")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check this record.json.gz")
@@ -41,8 +41,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
 
 def list_runs(arguments: argparse.Namespace, scenario: str, output_directory: Path) -> list[Options]:
     previous_executable = None
-    if scenario == "upgrade":
-        previous_executable = arguments.previous_mergeq or build_release(CHECKOUT, output_directory / "release")
+    if release := create_scenarios("git")[scenario].previous_release:
+        previous_executable = arguments.previous_mergeq or build_release(CHECKOUT, release, output_directory / release)
     return [
         Options(
             scenario=scenario,

@@ -35,6 +35,8 @@ class Record:
     minority_outages: list[Json] = field(default_factory=list)
     # node, start and end of each interval that begins after that node's upgrade and ends before the next upgrade.
     upgrade_stages: list[Json] = field(default_factory=list)
+    # The release that the cluster ran first, if it was upgraded.
+    previous_release: str = ""
     # The time at which each node's previous version had stopped, by name.
     upgrade_times: dict[str, float] = field(default_factory=dict)
     # node, cause ("removed" or "downgraded") and exit_status (None if it kept running) of each node that must exit.
@@ -43,6 +45,8 @@ class Record:
     restarts: list[Json] = field(default_factory=list)
     # The expected_voters and the actual voters after each demotion, promotion or change of the coordinators.
     memberships: list[Json] = field(default_factory=list)
+    # The time at which every coordinator had stopped, before each `mergeq cluster recover`.
+    recovery_times: list[float] = field(default_factory=list)
     # The time from which each worker name had no valid token.
     revocation_times: dict[str, float] = field(default_factory=dict)
     # name, ticket, url, is_interrupted and exit_status of each `mergeq job`, and the launcher's max_jobs.

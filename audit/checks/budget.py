@@ -37,7 +37,7 @@ def check_budget(history: History) -> Cases:
 def check_slot_lifetimes(history: History) -> Cases:
     for run in history.runs + history.record.executions:
         funded_s = history.funded[run["build"]]["time_s"]
-        released_s = history.get_delivery_time(history.finished[run["build"]])
+        released_s = history.get_delivery_time(history.get_slot_release(run["build"]))
         holds_slot = funded_s - CLOCK_TOLERANCE_S <= run["start"] and run["end"] <= released_s + CLOCK_TOLERANCE_S
         evidence = f"{run['build']} ran from {run['start']} to {run['end']}; slot from {funded_s} to {released_s}"
         yield Promise.HOLDS_SLOT, holds_slot, evidence

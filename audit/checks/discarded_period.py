@@ -30,13 +30,14 @@ def remove_discarded_responses(record: Record, restored_events: list[Json]) -> l
     ]
 
 
-def remove_cursor_offset(record: Record) -> Record:
-    """Converts the cursors of the new epoch, which start at a larger number, to indexes of the event log."""
-    stream = record.deliveries["stream"]
-    offset = stream[-1]["cursor"] - len(stream)
+def remove_cursor_offsets(record: Record) -> Record:
+    """Converts cursors to indexes of the event log. They may jump once for each restore or recovery."""
+    stream_offsets = {delivery["cursor"] - index for index, delivery in enumerate(record.deliveries["stream"], 1)}
+    offsets = sorted(stream_offsets - {0})[: len(record.recovery_times) + bool(record.restore)]
 
     def convert_cursor(entry: Json, key: str) -> Json:
-        return {**entry, key: entry[key] - offset} if entry.get(key, 0) > offset else entry
+        offset = max((offset for offset in offsets if offset < entry.get(key, 0)), default=0)
+        return {**entry, key: entry[key] - offset} if offset else entry
 
     return replace(
         record,
@@ -51,7 +52,6 @@ def remove_cursor_offset(record: Record) -> Record:
 
 
 def remove_discarded_period(record: Record) -> Record:
-    record = remove_cursor_offset(record)
     event_count = count_restored_events(record)
     restored_events, new_events = record.event_logs[0][:event_count], record.event_logs[0][event_count:]
     restored_changes = {event["change"] for event in restored_events if event["type"] == "change_accepted"}

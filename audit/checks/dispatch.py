@@ -33,7 +33,7 @@ def get_path_key(build: Json) -> tuple[object, ...]:
 
 def check_funding(history: History, running: dict[str, Json], event: Json) -> Cases:
     duplicates = [build for build, other in running.items() if get_path_key(other) == get_path_key(event)]
-    if event["time_s"] < history.old_rules_end_s:
+    if history.has_release_0_2 and event["time_s"] < history.upgrade_end_s:
         yield Promise.NO_DUPLICATE, not duplicates, (duplicates, event)
     elif event["kind"] != "mainline_check":
         yield Promise.NO_DUPLICATE, len(duplicates) < MAX_BUILDS_PER_PATH[event["kind"]], (duplicates, event)

@@ -18,7 +18,8 @@ def check_executions(history: History) -> Cases:
         funding = history.funded[build]
         has_change_id = execution["change"] == ("" if funding.get("kind") == "mainline_check" else funding.get("head"))
         yield Promise.ENVIRONMENT, has_change_id and not execution["has_token"], evidence
-        if execution["start"] > history.record.upgrade_times.get(funding.get("worker", ""), 0):
+        upgrade_s = history.record.upgrade_times.get(funding.get("worker", ""), 0)
+        if not history.has_release_0_2 or execution["start"] > upgrade_s:
             yield Promise.SANDBOX, not execution["exposures"], evidence
         if result in ("passed", "failed"):
             yield Promise.EXIT_STATUS, execution["exit_status"] == (0 if result == "passed" else 1), evidence

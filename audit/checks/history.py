@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from audit.checks.discarded_period import count_restored_events, remove_discarded_period
+from audit.checks.discarded_period import count_restored_events, remove_cursor_offsets, remove_discarded_period
 from audit.checks.queue_order import QueueOrder
 from audit.record import FINAL_TYPES, Json, Record
 
@@ -17,6 +17,8 @@ RULES_VERSION_2_TYPES = (
     "worker_quarantined",
     "outage_began",
 )
+# Blocks all funding after a recovery or a restore, until the leases of the previous epoch have ended.
+PLACEHOLDER_SESSION = "previous-epoch"
 # Stands for an event that never happened: it is later than every other.
 ABSENT: Json = {"cursor": math.inf, "time_s": math.inf, "type": "absent", "result": None}
 # The allowed difference between a worker's time and the wall clock.
@@ -32,17 +34,19 @@ class History:
     def __init__(self, record: Record) -> None:
         # After a restore, only full_record has the period that the restore discarded.
         self.full_record = record
+        record = remove_cursor_offsets(record)
         self.record = record = remove_discarded_period(record) if record.restore else record
         self.events = [{**event, "cursor": cursor} for cursor, event in enumerate(record.event_logs[0], 1)]
         self.order = QueueOrder(self.events)
         self._commit_ends = {event["time_s"]: event["cursor"] for event in self.events}
         # Until this time, at least one coordinator ran the previous release.
-        self.old_rules_end_s = max(
+        self.upgrade_end_s = max(
             (time_s for name, time_s in record.upgrade_times.items() if name.startswith("coordinator")), default=0
         )
-        # No event marks the new rules version, so after an upgrade this is the first cursor that proves it.
+        self.has_release_0_2 = record.previous_release == "0.2"
+        # No event marks rules version 2, so after an upgrade from 0.2 this is the first cursor that proves it.
         self.new_rules_cursor = (
-            next(filter(needs_new_rules, self.events), ABSENT)["cursor"] if record.upgrade_times else 0
+            next(filter(needs_new_rules, self.events), ABSENT)["cursor"] if self.has_release_0_2 else 0
         )
         self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
         self.accepted = self._index_events("change", "change_accepted")
@@ -58,6 +62,7 @@ class History:
             self._delivery_times[delivery["cursor"]].append(delivery["time"])
         self._earliest_commit_times = [event["time_s"] - CLOCK_TOLERANCE_S for event in self.events]
         self._latest_commit_times = list(accumulate(map(self.get_delivery_time, self.events), max))
+        self.recovery_placeholders = [self._find_placeholder(time_s) for time_s in record.recovery_times]
         self.restored_event_count = count_restored_events(record)
         self.landing_type = "landing_begun" if record.mode == "git" else "change_landed"
         # The pause that the restore itself began, if any.
@@ -85,6 +90,16 @@ class History:
             index.setdefault(event[key], event)
         return index
 
+    def _find_placeholder(self, start_s: float) -> tuple[Json, Json]:
+        """Returns the events that open and close the first session PLACEHOLDER_SESSION after start_s."""
+        events = (
+            event
+            for event in self.select_events("session_opened", "session_closed")
+            if event["session"] == PLACEHOLDER_SESSION and event["time_s"] > start_s
+        )
+        opening = next((event for event in events if event["type"] == "session_opened"), ABSENT)
+        return opening, next(events, ABSENT)
+
     def select_events(self, *types: str) -> list[Json]:
         return [event for event in self.events if event["type"] in types]
 
@@ -102,6 +117,14 @@ class History:
     def get_commit_end(self, event: Json) -> int:
         """Returns the cursor of the last event with the same time_s."""
         return self._commit_ends[event["time_s"]]
+
+    def get_slot_release(self, build: str) -> Json:
+        """Returns the event from which the build's slot can be funded again."""
+        finish = self.finished[build]
+        for opening, closing in self.recovery_placeholders:
+            if opening["time_s"] == finish["time_s"] and opening["cursor"] < finish["cursor"]:
+                return closing
+        return finish
 
     def list_ancestors(self, change: str) -> list[str]:
         ancestors = []

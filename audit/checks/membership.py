@@ -1,14 +1,17 @@
 """Rules versions, changes of the coordinators, and restarts beside a dead one."""
 
-from audit.checks.history import History, needs_new_rules
+from audit.checks.history import ABSENT, History, needs_new_rules
 from audit.checks.promises import Cases, Promise
 
 
 def check_rules_versions(history: History) -> Cases:
-    if history.record.upgrade_times:
+    if history.has_release_0_2:
         first_event = next(filter(needs_new_rules, history.events), None)
-        is_after_upgrade = first_event is not None and history.get_delivery_time(first_event) > history.old_rules_end_s
+        is_after_upgrade = first_event is not None and history.get_delivery_time(first_event) > history.upgrade_end_s
         yield Promise.RULES_VERSION, is_after_upgrade, f"the first event of rules version 2 is {first_event}"
+    for event in history.select_events("change_held"):
+        if history.record.previous_release and event.get("reason") == "suspected":
+            yield Promise.RULES_VERSION, history.get_delivery_time(event) > history.upgrade_end_s, event
     for request in history.select_requests("new_rules"):
         if request["status"]:
             yield Promise.RULES_VERSION, request["status"] == 503, request
@@ -29,4 +32,22 @@ def check_memberships(history: History) -> Cases:
             yield Promise.RULES_VERSION, node["exit_status"] not in (None, 0), node
 
 
-CHECKS = [check_rules_versions, check_memberships]
+def check_recoveries(history: History) -> Cases:
+    """check_releases finds a reused build id, and check_slot_lifetimes a build that outlasts the placeholder."""
+    settings = history.record.settings
+    for opening, closing in history.recovery_placeholders:
+        delay_s = history.get_delivery_time(closing) - opening["time_s"]
+        has_waited = closing is not ABSENT and delay_s >= settings["lease_duration"] + settings["lease_margin"]
+        yield Promise.RECOVERY_EPOCH, has_waited, (opening, closing)
+        old_sessions = {
+            event["session"] for event in history.select_events("session_opened") if event["cursor"] < opening["cursor"]
+        }
+        for build, funding in history.funded.items():
+            if funding["cursor"] < opening["cursor"]:
+                is_valid = history.finished[build]["time_s"] <= opening["time_s"]
+            else:
+                is_valid = funding["cursor"] > closing["cursor"] and funding["session"] not in old_sessions
+            yield Promise.RECOVERY_EPOCH, is_valid, (funding, opening, closing)
+
+
+CHECKS = [check_rules_versions, check_memberships, check_recoveries]

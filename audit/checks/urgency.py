@@ -48,6 +48,8 @@ def check_urgency(history: History) -> Cases:
         if event["type"] == history.landing_type and state.pause.get("allow_urgent"):
             changes = event.get("changes") or [event["change"]]
             yield Promise.URGENT_PAUSE, state.list_urgent_stacks().issuperset(changes), event
+        if (event["type"], event.get("reason")) == ("change_held", "suspected"):
+            yield Promise.URGENT_SUSPECT, event["change"] not in state.urgent, event
         state.apply_event(event)
         if event["type"] in ("urgency_changed", "change_released") and event["cursor"] >= history.new_rules_cursor:
             awaiting_move.add(event["change"])

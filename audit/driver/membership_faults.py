@@ -132,6 +132,7 @@ def recover_without_leader(context: Context, names: list[str]) -> None:
     cluster.signal_nodes(signal.SIGSTOP, *names)
     cluster.stop_nodes(*survivors)
     arguments = stop_and_copy_configuration(context, lost)
+    context.record.recovery_times.append(time.time())
     cluster.start_nodes(*survivors)
     nodes = [cluster.coordinators.index(name) for name in survivors]
 

@@ -51,7 +51,7 @@ class Options:
     base_port: int | None
 
 
-def prepare_repository(remote: Remote, cluster: Cluster, gitea: Gitea | None) -> list[object]:
+def prepare_repository(scenario: Scenario, remote: Remote, cluster: Cluster, gitea: Gitea | None) -> list[object]:
     """Returns the flags of `mergeq cluster up` that select the repository."""
     remote.create_repository()
     if gitea:
@@ -60,7 +60,7 @@ def prepare_repository(remote: Remote, cluster: Cluster, gitea: Gitea | None) ->
     arguments = [readable_path / "build.sh", writable_path.parent, os.readlink("/proc/self/ns/pid")]
     command = shlex.join(["bash", *map(str, arguments)])
     flags: list[object] = ["--repository", (gitea or remote).url, "--build-command", command]
-    if not cluster.previous_executables:
+    if scenario.previous_release != "0.2":
         flags += ["--sandbox-read", readable_path, "--sandbox-write", writable_path]
     return flags
 
@@ -75,7 +75,7 @@ def create_context(options: Options, scenario: Scenario, record: Record, gitea: 
     if options.previous_executable:
         cluster.previous_executables = dict.fromkeys([*names, "client"], options.previous_executable)
     flags = ["--budget", BUDGETS[options.mode], *(["--base-port", options.base_port] if options.base_port else [])]
-    flags += prepare_repository(remote, cluster, gitea) if options.mode == "git" else []
+    flags += prepare_repository(scenario, remote, cluster, gitea) if options.mode == "git" else []
     cluster.create_configuration(flags, record.settings)
     if gitea:
         connection_flags = gitea.create_connection_flags()
@@ -139,6 +139,7 @@ def run_scenario(options: Options) -> Path:
     options.directory.mkdir()
     scenario = create_scenarios(options.mode)[options.scenario]
     record = Record(options.mode, options.scenario, settings={**TIMINGS_S, **scenario.settings})
+    record.previous_release = scenario.previous_release
     record_path = options.directory / "record.json.gz"
     try:
         with monitor_clock(StepDetector(record.clock_steps)):

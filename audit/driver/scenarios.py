@@ -25,7 +25,7 @@ from audit.driver.simulated_load import (
     submit_with_command_line,
 )
 from audit.driver.tasks import Task
-from audit.driver.upgrade import upgrade_cluster
+from audit.driver.upgrade import RELEASE_COMMITS, upgrade_cluster
 from audit.driver.worker_faults import WORKER_FAULTS
 from audit.record import Json
 
@@ -46,6 +46,7 @@ class Scenario:
     settings: Json = field(default_factory=dict)
     has_proxies: bool = False
     has_code_host: bool = False
+    previous_release: str = ""
     configure_cluster: Callable[[Context], None] | None = None
     # Tasks that run until the queue is idle.
     services: Sequence[Task] = ()
@@ -95,12 +96,16 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             extra_tasks=[create_backups],
             min_load_s=45,
         ),
-        "upgrade": Scenario(
-            # Landing is never paused.
-            [client for client in clients if client is not operate_controls],
-            {**remote_faults},
-            extra_tasks=[upgrade_cluster],
-        ),
+        **{
+            f"upgrade-from-{release}": Scenario(
+                # Landing is never paused.
+                [client for client in clients if client is not operate_controls],
+                {**remote_faults},
+                extra_tasks=[upgrade_cluster],
+                previous_release=release,
+            )
+            for release in RELEASE_COMMITS
+        },
         "limits": Scenario(
             clients,
             {"workers": WORKER_FAULTS, "coordinators": LEADER_FAULTS},

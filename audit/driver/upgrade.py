@@ -17,17 +17,18 @@ from audit.driver.polling import wait_until
 from audit.driver.tasks import inject_each_fault, record_fault
 from audit.driver.worker_faults import record_outage, stall_builds
 
-RELEASED_COMMIT = "b2cd698"
+RELEASE_COMMITS = {"0.2": "b2cd698", "0.3": "fa504c3"}
 STAGE_S = 15
 # Pauses, a broken mainline and rejected pushes can prevent landing for longer than STAGE_S.
 LANDING_TIMEOUT_S = 60
 EXIT_TIMEOUT_S = 60
 
 
-def build_release(checkout: Path, output_directory: Path) -> Path:
-    """Returns the executable of RELEASED_COMMIT, which must be in the history of checkout."""
+def build_release(checkout: Path, release: str, output_directory: Path) -> Path:
+    """Returns the executable of release, whose commit must be in the history of checkout."""
     subprocess.run(["git", "clone", "--quiet", "--no-checkout", checkout, output_directory], check=True)
-    subprocess.run(["git", "-C", output_directory, "switch", "--quiet", "--detach", RELEASED_COMMIT], check=True)
+    commit = RELEASE_COMMITS[release]
+    subprocess.run(["git", "-C", output_directory, "switch", "--quiet", "--detach", commit], check=True)
     subprocess.run([output_directory / "mergeq", "--version"], check=True)
     return output_directory / "mergeq"
 
@@ -36,7 +37,7 @@ def upgrade_node(context: Context, name: str) -> None:
     context.cluster.stop_nodes(name, signal_number=signal.SIGTERM)
     context.record.upgrade_times[name] = time.time()
     del context.cluster.previous_executables[name]
-    if name in WORKERS and context.record.mode == "git":
+    if name in WORKERS and context.record.mode == "git" and context.record.previous_release == "0.2":
         readable_path, writable_path = map(str, context.cluster.get_sandbox_paths())
         sandbox = {"readable_paths": [readable_path], "writable_paths": [writable_path]}
         with context.cluster.get_configuration_path(name).open("a") as file:
@@ -96,7 +97,6 @@ def restart_with_edit(context: Context, name: str, pattern: str, replacement: st
 
 def replace_shared_token(context: Context) -> None:
     cluster = context.cluster
-    cluster.previous_executables["client"] = cluster.executable
     cluster.run_cluster_command("add-worker", *WORKERS)
     for name in WORKERS:
         token = cluster.read_token(f"workers/{name}/worker.yaml")
@@ -109,7 +109,7 @@ def replace_shared_token(context: Context) -> None:
 
 
 def upgrade_cluster(context: Context, random: Random) -> None:
-    coordinators = context.cluster.coordinators
+    coordinators, is_from_0_2 = context.cluster.coordinators, context.record.previous_release == "0.2"
     faults = [*LEADER_FAULTS, pause_worker_across_elections, *(PUSH_FAULTS[:1] if context.record.mode == "git" else [])]
     context.load_ended.wait(STAGE_S)
     # The documented order is workers first. With real builds, old workers must also work under the new rules.
@@ -124,14 +124,16 @@ def upgrade_cluster(context: Context, random: Random) -> None:
                 wait_for_coordinators(context)
         start = time.time()
         if name in coordinators:
-            if context.cluster.previous_executables.keys() & coordinators:
+            if is_from_0_2 and context.cluster.previous_executables.keys() & coordinators:
                 request_new_rules(context, name)
             inject_each_fault("coordinators", faults, context, random)
         if context.load_ended.wait(STAGE_S):
             return
         record_stage(context, name, start)
     downgrade_follower(context)
-    replace_shared_token(context)
+    context.cluster.previous_executables["client"] = context.cluster.executable
+    if is_from_0_2:
+        replace_shared_token(context)
     start = time.time()
     context.load_ended.wait(STAGE_S)
     record_stage(context, "client", start)

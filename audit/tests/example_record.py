@@ -52,7 +52,7 @@ def create_change_events() -> list[Json]:
         create_event(32, "build_cancel_requested", build="b4"),
         create_event(40, "change_cancelled", change="c"),
         create_event(40, "change_accepted", change="d", targets=["t"]),
-        create_event(41, "change_held", change="d"),
+        create_event(41, "change_held", change="d", reason="suspected"),
         create_event(42, "change_cancelled", change="d"),
     ]
 
@@ -135,7 +135,7 @@ def create_record() -> Record:
     record.settings = {"lease_duration": 10, "lease_margin": 2, "max_pending_changes": 3}
     record.minority_outages = [{"start": 41.5, "end": 60, "isolated_nodes": [1]}]
     record.upgrade_stages = [{"node": "w", "start": 0, "end": 30}]
-    record.upgrade_times = {"coordinator-1": 1}
+    record.previous_release, record.upgrade_times = "0.2", {"coordinator-1": 1}
     record.restarts = [{"is_ready": True}]
     record.memberships = [{"expected_voters": ["coordinator-1"], "voters": ["coordinator-1"]}]
     record.revocation_times = {"w": 35}
@@ -156,6 +156,32 @@ def create_connected_record() -> Record:
         {"number": 1, "kind": "valid", "commit": commit, "is_merged": True, "has_label": True, "comments": []},
         {"number": 2, "kind": "defect", "commit": None, "is_merged": False, "has_label": False, "comments": ["failed"]},
     ]
+    return record
+
+
+def create_recovered_record() -> Record:
+    """A recovery starts an epoch at 71 s, while a check runs. Cursors then jump by 1,000."""
+    record = create_record()
+    record.recovery_times = [70]
+    check = {"head": "(mainline)", "kind": "mainline_check", "assumes_landed": [], "assumes_not_landed": []}
+    check.update(targets=["t"], worker="v")
+    old_events = [
+        *record.event_logs[0],
+        create_event(68, "session_opened", session="old", worker="v"),
+        create_event(69, "build_funded", build="b6", session="old", **check),
+    ]
+    new_events = [
+        create_event(71, "session_opened", session="previous-epoch", worker="previous-epoch"),
+        create_event(71, "build_finished", build="b6", result="lost"),
+        create_event(83, "session_closed", session="previous-epoch", worker="previous-epoch"),
+        create_event(84, "build_funded", build="b100", session="new", **check),
+        create_event(85, "build_finished", build="b100", result="lost"),
+    ]
+    run = {"build": "b6", "session": "old", "worker": "v", "tree": []}
+    record.activity["v"] = [{"type": "build_started", "time_ms": 69_500, "lease_deadline_ms": 79_000, **run}]
+    set_events(record, old_events + new_events)
+    for delivery in record.deliveries["stream"][len(old_events) :]:
+        delivery["cursor"] += 1000
     return record
 
 
@@ -181,7 +207,7 @@ def create_restored_record() -> Record:
         create_request(71, "read_restored_queue", "", 200, event_cursor=15, landing_pause={}, **PENDING_COUNTS),
         create_request(80, "read_old_cursor", "20", 410, code="cursor_expired"),
     ]
-    record.minority_outages, record.upgrade_stages, record.upgrade_times = [], [], {}
+    record.minority_outages, record.upgrade_stages, record.upgrade_times, record.previous_release = [], [], {}, ""
     funding: Json = {"head": "b", "kind": "probe", "assumes_landed": [], "assumes_not_landed": [], "worker": "v"}
     events = [
         *(event for event in record.event_logs[0] if event["time_s"] < 17),

@@ -6,7 +6,13 @@ from collections.abc import Callable
 from audit.checks import check_record
 from audit.checks.promises import Promise
 from audit.record import Record
-from audit.tests.example_record import create_connected_record, create_record, create_request, create_restored_record
+from audit.tests.example_record import (
+    create_connected_record,
+    create_record,
+    create_recovered_record,
+    create_request,
+    create_restored_record,
+)
 from audit.tests.mutations import (
     Mutation,
     combine_mutations,
@@ -163,6 +169,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.FULL_QUEUE: [edit_submission("refused", subject="a"), edit_submission("refused", subject="d")],
     Promise.URGENT_PAUSE: [edit_event(19, urgent=False), edit_response("read_fix", state="pending")],
     Promise.URGENT_ORDER: [edit_event(19, change="c")],
+    Promise.URGENT_SUSPECT: [insert_event(40.5, "urgency_changed", change="d", urgent=True)],
     Promise.STACK_ORDER: [combine_mutations(stack_b_on_a, move_b_ahead)],
     Promise.CONTROL_VERSION: [
         edit_request("stale_control", status=200, response={}),
@@ -195,6 +202,7 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.MAX_JOBS: [lambda record: setattr(record, "max_jobs", 3)],
     Promise.RULES_VERSION: [
         set_upgrade_time(19),
+        combine_mutations(lambda record: setattr(record, "previous_release", "0.3"), set_upgrade_time(45)),
         lambda record: record.requests.append(create_request(0, "new_rules", "", 200)),
         lambda record: record.required_exits.append({"cause": "downgraded", "exit_status": None}),
     ],
@@ -218,6 +226,23 @@ CONNECTED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
         lambda record: record.pull_requests[1].update(comments=[]),
     ],
     Promise.LINEAR: [lambda record: record.mainline[1]["parents"].reverse()],
+}
+RECOVERED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.RECOVERY_EPOCH: [
+        edit_event(71, type="unknown"),
+        edit_event(83, type="unknown"),
+        edit_event(84, session="old"),
+        fund_build(75, "a", session="new"),
+        fund_build(67, "a", session="old"),
+        lambda record: record.settings.update(lease_margin=5),
+    ],
+    Promise.HOLDS_SLOT: [lambda record: record.activity["v"][0].update(lease_deadline_ms=84_000)],
+    Promise.NO_LEAK: [edit_event(84, build="b6")],
+    Promise.SAME_EVENTS: [
+        lambda record: record.recovery_times.clear(),
+        lambda record: record.deliveries["stream"][-1].update(cursor=2000),
+        lambda record: record.deliveries["stream"].pop(-5),
+    ],
 }
 RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.BACKUP: [
@@ -262,22 +287,25 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
 
 class CheckRecordTest(unittest.TestCase):
     def test_correct_records_exercise_and_satisfy_every_promise(self) -> None:
-        results = [
-            check_record(create()) for create in (create_record, create_restored_record, create_connected_record)
-        ]
+        factories = (create_record, create_restored_record, create_recovered_record, create_connected_record)
+        results = [check_record(create()) for create in factories]
         for promise in Promise:
             with self.subTest(promise.name):
                 self.assertGreater(sum(result[promise].case_count for result in results), 0)
-                self.assertEqual([result[promise].violations for result in results], [[], [], []])
+                self.assertEqual([result[promise].violations for result in results], [[]] * len(results))
 
     def test_every_promise_has_a_mutation(self) -> None:
-        self.assertEqual({*MUTATIONS, *RESTORED_RECORD_MUTATIONS, *CONNECTED_RECORD_MUTATIONS}, set(Promise))
+        promises = {*MUTATIONS, *RESTORED_RECORD_MUTATIONS, *RECOVERED_RECORD_MUTATIONS, *CONNECTED_RECORD_MUTATIONS}
+        self.assertEqual(promises, set(Promise))
 
     def test_mutated_record_violates_its_promise(self) -> None:
         self.assert_mutations_are_rejected(create_record, MUTATIONS)
 
     def test_mutated_restored_record_violates_its_promise(self) -> None:
         self.assert_mutations_are_rejected(create_restored_record, RESTORED_RECORD_MUTATIONS)
+
+    def test_mutated_recovered_record_violates_its_promise(self) -> None:
+        self.assert_mutations_are_rejected(create_recovered_record, RECOVERED_RECORD_MUTATIONS)
 
     def test_mutated_connected_record_violates_its_promise(self) -> None:
         self.assert_mutations_are_rejected(create_connected_record, CONNECTED_RECORD_MUTATIONS)
