@@ -61,12 +61,13 @@ final class HoldRule {
                                 && held.getAcceptedAtMs() <= head.acceptedAtMs);
         Stream<PendingChange> releasedChanges = head.change.getDependents().stream()
                 .filter(dependent -> dependent.getAcceptedAtMs() < head.acceptedAtMs);
-        // A rebuilt planner has no belief about a change outside the head's dependencies, so a pass with it counts too.
+        // A rebuilt planner has no belief about a change outside the head's dependencies, so it holds the head.
         return Stream.concat(heldChanges, releasedChanges)
                 .filter(other -> target == null
                         ? !other.getSpec().getSharedTargets(spec).isEmpty()
                         : other.getSpec().affectsTarget(target))
-                .anyMatch(other -> head.belief.getPrerequisiteProbability() >= MIN_PREREQUISITE_PROBABILITY
+                .anyMatch(other -> head.predatesPlanner
+                        || head.belief.getPrerequisiteProbability() >= MIN_PREREQUISITE_PROBABILITY
                         || hasPassedWith(head, other, queue));
     }
 

@@ -116,10 +116,13 @@ class AdaptivePlannerTest {
     /** The suspect is the prerequisite itself or its stack parent. */
     @ParameterizedTest
     @CsvSource({
-        "prerequisite, false, false", "prerequisite, true, false", "prerequisite, true, true",
-        "parent, false, false", "parent, true, false", "parent, true, true"
+        "prerequisite, false, false, true", "prerequisite, true, false, true", "prerequisite, true, true, true",
+        "parent, false, false, true", "parent, true, false, true", "parent, true, true, true",
+        "prerequisite, false, false, false", "prerequisite, true, false, false", "prerequisite, true, true, false",
+        "parent, false, false, false", "parent, true, false, false", "parent, true, true, false"
     })
-    void doesNotFailAChangeWhosePrerequisiteIsHeld(String suspect, boolean replacesPlanner, boolean isReleased) {
+    void doesNotFailAChangeWhosePrerequisiteIsHeld(
+            String suspect, boolean replacesPlanner, boolean isReleased, boolean hasEarlierPass) {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 100);
         queue.makeBusy();
         queue.submitChange("slow", "t");
@@ -127,7 +130,9 @@ class AdaptivePlannerTest {
         queue.submitStackedChange("prerequisite", "parent", "t", "u");
         queue.advanceTime(1);
         queue.submitChange("head", "u");
-        queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        if (hasEarlierPass) {
+            queue.finishBuild(queue.fundBuild("head", SPECULATIVE), PASSED);
+        }
         queue.applyCommand(new Command.HoldSuspect(new ChangeId(suspect)));
         if (isReleased) {
             List.of("slow", "parent").forEach(queue::passPlannedBuilds);
