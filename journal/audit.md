@@ -309,3 +309,42 @@ No limit, seed or workload of an existing fault test was loosened.
 | The planted bug `lease-from-leader-settings` may be reported as P3 or P6 | As strict: the message must name a build without a slot |
 | `WatchdogTest` runs with and without a sandbox | The same assertions without one |
 | The models | Every earlier variant remains, with one more assertion and six more planted bugs |
+
+## Check of release 0.4's changes
+
+A fifth model, which wrote none of the checked code, ran part of the audit on the changes since `fa504c3`. This was not a full audit.
+
+### Design
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Event cursors jump at every recovery | The checker takes the offsets from the stream, at most one for each recovery or restore. Any other jump is a gap | Accepting every jump, which would hide lost events |
+| A recovery releases the slots of builds that still run | Such a build must end before the placeholder session closes. Nothing is funded until then, and then only on new sessions | Exempting those builds from P3 |
+| No request needs rules version 3 | A hold as `suspected` proves that version, so none may precede the last coordinator's upgrade | |
+
+### Findings
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| A valid change failed while its prerequisite was held, if the planner had been rebuilt or the prerequisite was a stack child of the suspect | System: the rule read only the planner's memory of holds | `7e944ce` reads the replicated state |
+| It still failed after a rebuild if it had no earlier pass with the prerequisite | System: a rebuilt planner has no belief about a former dependency | A change that predates the planner is held without that belief. The auditor wrote this fix |
+| Healthy workers were quarantined 6 times in 7,036 builds and 11 times in 16,840. Restarting the three workers in turn began 5 outages of up to 4 s | System; it costs time, and caused no wrong verdict | Open. In this workload 19% of the builds fail |
+| A restart beside a dead coordinator took more than 15 s. Its process needed 8.6 s to log its first line, on 4 cores that it shared with a second cluster and Gitea | Environment, by inference | The limit is unchanged, and the run was not repeated |
+| `GiteaIT` waited 304 s for the status of a child whose parent's branch was deleted | System, by inference: `9ebd040` describes the same race, but the run's logs were not kept | `9ebd040` |
+| Release 0.3 stops on upgraded data, as it must, but blames "the vote file or the snapshot" | Message of 0.3 | |
+
+Three planner tests now fill the queue first, because an idle queue needs several passes. Their assertions are unchanged.
+`onePassDoesNotLandAChangeThatKeepsFailingOtherBuilds` needs that to test anything, because an idle queue always requires more than one pass.
+The other two no longer cover an idle queue. There, a change that failed without its prerequisite still lands. After two failures, seven
+passes give a probability of 0.974, where the test requires 0.985 of a busy queue.
+
+### Runs
+
+Each ran on 4 cores, half of what a cluster needs, and most shared them with other tests. The seed is 1.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `e963cba` | `membership`, simulated | **Fails** one restart's deadline, and nothing else |
+| `f5c1d74` | `upgrade-from-0.3`, simulated | Passes |
+| `e963cba` | `FaultScheduleIT`, `FaultTestIT`, `SignInIT`, `GitHubClientIT`; the models of link faults and restarts | Pass |
+| `e963cba` | `GiteaIT` | **Fails** 1 of 10 |
