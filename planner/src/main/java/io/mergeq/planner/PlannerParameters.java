@@ -182,7 +182,7 @@ public record PlannerParameters(
             /* opaqueSpreadShare= */ 0.424,
             /* similarityExponent= */ 0.518,
             /* partnerExponent= */ 0.0652,
-            /* holdProbability= */ 1.06,
+            /* holdProbability= */ 0.85,
             /* blockingHoldAge= */ 3.69,
             /* holdGracePeriod= */ 0.0587,
             /* intermittentLandShare= */ 0.29,
