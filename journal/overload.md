@@ -1,0 +1,54 @@
+# Shedding submissions, and the state thread's cost
+
+## Problem
+At 1,200 submissions a second the queue stayed at its limit of 20,000 and samples showed no running build. Three coordinators on five
+cores reproduced that at 400 a second: 13,888 changes pending and 2 builds running. On 16 cores, release 0.2 started about 16,000 builds in 20 s,
+which is twice the budget, although builds last 2 to 4 s at that speedup. That suggests two very slow rounds; they were not timed.
+A longer queue gives each build more dependencies to plan, validate and send, so every accepted change makes the overload worse.
+
+## Options for shedding
+| Option | Outcome |
+| --- | --- |
+| A lower `max_pending_changes` | Not built. The sustainable length depends on the machine and on the targets |
+| Refuse while slots are free | Not built. Slots are also free during an outage, or when the planner has no useful build |
+| The leader refuses batches of submissions | Not built. It would refuse the retry of an accepted id, and a branch only after its analysis and push |
+| `overloaded` instead of `queue_full` | Not built. Clients retry it after 100 ms instead of 5 s, which adds load |
+| Refuse new ids while planning is over 1 s behind | Built. Not enough: the queue still reached 12,975, 19,272 and 17,024, probably because it refilled between slow rounds |
+| The same, and growth of at most 100 changes a second afterwards (chosen) | RESULT |
+
+The delay is the greatest of the planner's lag, the time from a round's start until its commands are applied, and the duration of the call that asks the
+leader for these. No queue with fewer than 1,000 changes, or fewer than the budget, is limited. The cost: after one slow round, a client that submits
+thousands of changes at once gets only 100 a second until the limit has grown.
+
+## The state thread
+The roofline of an acknowledgement is 0.4 ms, and at 100 submissions a second the state thread is under 20% busy. So the p99 comes from long tasks and from
+waiting for a core. Flight recordings on five cores gave these shares of the state thread. The changes were timed only together.
+
+| Work | Share of samples | Change |
+| --- | --- | --- |
+| Repeated starts | 32% in overload | A heartbeat that arrived before a build was funded no longer counts as that build's absence |
+| The UTF-8 length of every dependency's payload | 7% in overload | An upper bound first |
+| Encoding commands | 9% | Once on each coordinator instead of up to three times. Submissions, rounds and forwarded commands are encoded on other threads |
+| The state digest | 8%, in one task every 30 s on all coordinators at once | The state thread lists immutable values, and the readers' thread hashes them |
+| Sorting all pending changes to count them, once one is held | 2% in overload | A count |
+| `fundBuild` | 12%, and 23% in overload | Loops instead of streams, and a test of the bitmap before paths are compared |
+
+Hashing the readers' copy would take the digest off the state thread entirely. It was not built, because the digest must cover the state that decides.
+The leader could also skip decoding its own entries (7%), but then it would apply other objects than its followers.
+
+Each command is still applied three times. The readers' copy took 2 to 5% of the Java samples and 1% of the coordinators' CPU time.
+The optimizing compilers took about 40% of that time 45 s after the start, and the collector 6%. A short run on few cores therefore measures mostly the amount of code to compile.
+
+## The slow verdicts
+The verdicts of 5 to 9 ms in `failure-commands` were pauses of G1, which a coordinator does not use. One run each, with 10,000 pending:
+
+| Collector | p50 (ms) | Slowest verdict (ms) |
+| --- | --- | --- |
+| G1, with pauses of 2.6 to 4.1 ms after the set-up | 1.0 | 5.7 |
+| None (Epsilon) | 0.4 | 0.9 |
+| Shenandoah, which the benchmark now uses | 0.6 | 1.2 |
+
+## The one-target refund
+This is not fixed. In the event log of one trial, the planner preempted 91 builds 16 ms after the failure and 18 more in its next round. It funded 90 after 58 ms and the last 18
+after 115 ms, although all slots were free after 93 ms. Release 0.2 refunds about 150 slots, and this version about 100. Solving failure groups
+takes 29% of the planner's samples in that benchmark, and the state machine 21%.
