@@ -14,7 +14,10 @@ A longer queue gives each build more dependencies to plan, validate and send, so
 | The leader refuses batches of submissions | Not built. It would refuse the retry of an accepted id, and a branch only after its analysis and push |
 | `overloaded` instead of `queue_full` | Not built. Clients retry it after 100 ms instead of 5 s, which adds load |
 | Refuse new ids while planning is over 1 s behind | Built. Not enough: the queue still reached 12,975, 19,272 and 17,024, probably because it refilled between slow rounds |
-| The same, and growth of at most 100 changes a second afterwards (chosen) | RESULT |
+| The same, and growth of at most 100 changes a second afterwards (chosen) | The queue ended at 19,962, 13,241 and 14,398, on 24 cores instead of 16. Events a second rose by 9 to 38% over release 0.2, but one run still ended with 5 builds running |
+
+Neither is enough. A likely cause: at 1,200 a second the queue is far beyond the budget before any round takes 1 s, and the limit then starts from that length.
+Lowering the limit by a factor at each slow round is the next option. It was not tried.
 
 The delay is the greatest of the planner's lag, the time from a round's start until its commands are applied, and the duration of the call that asks the
 leader for these. No queue with fewer than 1,000 changes, or fewer than the budget, is limited. The cost: after one slow round, a client that submits
@@ -32,6 +35,9 @@ waiting for a core. Flight recordings on five cores gave these shares of the sta
 | The state digest | 8%, in one task every 30 s on all coordinators at once | The state thread lists immutable values, and the readers' thread hashes them |
 | Sorting all pending changes to count them, once one is held | 2% in overload | A count |
 | `fundBuild` | 12%, and 23% in overload | Loops instead of streams, and a test of the bitmap before paths are compared |
+
+Against release 0.2, in three alternating pairs, the acknowledgement p99 is now 37, 29 and 25 ms against 29, 20 and 20, and the leader takes 12 to 30% more CPU time.
+The planner's thread is 16 to 17% busy against 10 to 11%.
 
 Hashing the readers' copy would take the digest off the state thread entirely. It was not built, because the digest must cover the state that decides.
 The leader could also skip decoding its own entries (7%), but then it would apply other objects than its followers.
