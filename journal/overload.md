@@ -16,7 +16,10 @@ A longer queue gives each build more dependencies to plan, validate and send, so
 | Refuse new ids while planning is over 1 s behind | Built. Not enough: the queue still reached 12,975, 19,272 and 17,024, probably because it refilled between slow rounds |
 | The same, and growth of at most 100 changes a second afterwards (chosen) | The queue ended at 19,962, 13,241 and 14,398, on 24 cores instead of 16. Events a second rose by 9 to 38% over release 0.2, but one run still ended with 5 builds running |
 
-Neither is enough. A likely cause: at 1,200 a second the queue is far beyond the budget before any round takes 1 s, and the limit then starts from that length.
+On five cores at 400 a second, one run each, the chosen option started 9,513 builds in 25 s instead of 41, and ended with 8,401 pending instead of 19,987. Its refusals took
+3 s at p50 instead of 42 ms, including the wait for a thread of the generator, and a result took 9.6 s to land instead of 0.3.
+
+At 1,200 a second, neither option is enough. A likely cause: the queue is far beyond the budget before any round takes 1 s, and the limit then starts from that length.
 Lowering the limit by a factor at each slow round is the next option. It was not tried.
 
 The delay is the greatest of the planner's lag, the time from a round's start until its commands are applied, and the duration of the call that asks the
