@@ -89,7 +89,7 @@ class CachedTestResultsIT {
         String mainline =
                 remote.pushToMainline(Map.of("build.sh", Files.readString(Path.of("../recipes/bazel/build.sh"))));
         GitChange cause = remote.createBranch("cause", Map.of("a/x.c", "text"));
-        GitChange head = remote.createBranch("head", Map.of("a/y.c", "text"));
+        GitChange head = remote.createBranch("head", Map.of("a/y.c", "unrelated"));
 
         try (ExecutorFixture fixture = createFixture(prefix + "echo '*' >\"$MERGEQ_TARGETS_FILE\"\n. ./build.sh")) {
             assertThat(runBuild(fixture, BuildKind.SPECULATIVE, BuildResult.FAILED, mainline, cause, head)
