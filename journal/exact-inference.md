@@ -57,7 +57,8 @@ A hint multiplies the odds of its change's causes by the learned ratio of the hi
 solved twice. Verdicts and required passes read the solution without hints. Dividing the odds by the largest possible factor would have
 been cheaper, but a hint at one change can also raise another's risk, by changing which failures remain to be explained.
 
-HINTS
+With hints on half of the defects, a tenth of them wrong, p99 of `mixed` changed by -4.3% (1.5) before the last fit and by -0.5% (1.5) after
+it, on the same 100 seeds. Wrong hints on every defect cost nothing measurable. The fit never ran with hints.
 
 ## Intermittent defects on an idle queue
 

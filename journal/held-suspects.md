@@ -30,11 +30,12 @@ and tripled the time to fail.
 Holding a probable intermittent defect at age 1.5 gained 8.6% (2.4) on 100 seeds of `intermittent`, and 1.1% (1.0) on `mixed`. At a
 threshold of 50% it also held six sound changes per run, and the maximum latency rose from 83 to 136 minutes. The threshold is now higher.
 
-FINAL
+After the fourth stage of the fit, all holds together gained 2.4% (1.1) on 200 seeds of `mixed`, and raised its maximum from 64 to 72.
 
 The gain is far below the prototype's. Exact inference had removed much of the waiting, and the prototype omitted the builds and the
 time that a held change still needs. A sound change that is held lands about an hour later, so holds trade the maximum for p99. The
-fit, whose loss includes the maximum and the time to fail, moved the age for blocking suspects up.
+fit, whose loss includes the maximum and the time to fail, moved the age for blocking suspects up to 3.7, and finally switched
+those holds off. The threshold was set back to 85% by hand, because one stuck suspect must not block a real queue without limit.
 
 ## Mistakes
 
@@ -42,8 +43,7 @@ fit, whose loss includes the maximum and the time to fail, moved the age for blo
   and the planner took that path for decided. Every held change was held again, and finally blocked the queue for a whole build. A probe
   of the change alone now starts at the release.
 - **Failing a change whose prerequisite was held.** The first fix relied on the planner's memory, and missed a new leader and a held
-  stack child. It now reads the queue. One case remains: a new leader fails a change that never passed with the held one, if its
-  failures make it 98.3% likely to be unsound.
+  stack child. It now reads the queue, and a new leader holds any failing change that an earlier held one could explain.
 - **Two deadlocks between held stacks,** found by a second reader. A suspect now waits for the whole stacks of earlier suspects.
 
 ## Not built
