@@ -348,3 +348,11 @@ Each ran on 4 cores, half of what a cluster needs, and most shared them with oth
 | `f5c1d74` | `upgrade-from-0.3`, simulated | Passes |
 | `e963cba` | `FaultScheduleIT`, `FaultTestIT`, `SignInIT`, `GitHubClientIT`; the models of link faults and restarts | Pass |
 | `e963cba` | `GiteaIT` | **Fails** 1 of 10 |
+| `4e534e7` | `crashes`, git | Passes |
+| `e8dd324` | `GiteaIT`, `GiteaRulesIT`, `GiteaHostIT`, `GitHubIT`, `GitHubClientIT`, `GitFaultsIT`, `PlannerOracleTest` | Pass |
+| `1556b45` | `partitions`, git; `crashes`, simulated | Pass |
+| `1556b45` | 100 seeds of the fault simulation, twice | No result within the 100 and 110 s that were left for them |
+| `fdd8411` | `restore`, git; 100 seeds of the fault simulation | Pass |
+| `fdd8411` | `dead-coordinator` with 5 coordinators, alone on 8 cores | Passes: ready after 3.9, 3.8 and 3.6 s |
+
+The planted bugs' edits each still match once, but were not run. Neither was most of the lease model, which is unchanged.
