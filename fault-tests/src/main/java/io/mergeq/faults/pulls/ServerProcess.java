@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A server that runs in the foreground, listens on {@code port} and ends with this JVM at the latest. */
@@ -64,6 +65,9 @@ final class ServerProcess implements Closeable {
         Process running = process;
         if (running != null) {
             running.destroy();
+            // A server can hang in its graceful shutdown.
+            running.onExit().completeOnTimeout(running, 30, TimeUnit.SECONDS).join();
+            running.destroyForcibly();
             running.onExit().join();
         }
     }
