@@ -68,7 +68,7 @@ class CiJobsIT {
                     .isEqualTo(BUDGET);
             assertThat(runJobWithoutSandbox(tickets.get(0))).contains("no sandbox is available");
             CommandProcess firstJob = startJob(tickets.get(0), "first");
-            awaitStartCount(1);
+            awaitRunningCount(1);
 
             cluster.killNode(cluster.findLeader());
 
@@ -80,7 +80,7 @@ class CiJobsIT {
                             .standardError())
                     .contains("without a build");
             CommandProcess secondJob = startJob(tickets.get(1), "second");
-            awaitStartCount(BUDGET);
+            awaitRunningCount(BUDGET);
             assertThat(finishBuilds(cluster))
                     .containsExactlyInAnyOrder("https://ci.example.com/first", "https://ci.example.com/second");
             firstJob.waitForResult().assertSuccess();
@@ -112,7 +112,7 @@ class CiJobsIT {
                     "Buildbot",
                     () -> Files.exists(launcherFile) || !buildbot.getHandle().isAlive());
             try (ProcessCluster cluster = startCluster(1, launcherFile)) {
-                awaitStartCount(BUDGET);
+                awaitRunningCount(BUDGET);
 
                 assertThat(finishBuilds(cluster))
                         .hasSize(BUDGET)
@@ -146,10 +146,14 @@ class CiJobsIT {
         return jobUrls;
     }
 
-    private void awaitStartCount(int count) {
+    /** A job runs one build at a time, so {@code count} running builds are in as many jobs. */
+    private void awaitRunningCount(int count) {
         ProcessCluster.waitUntil(
-                count + " started builds",
-                () -> Files.readAllLines(signals.resolve("runs")).size() >= count);
+                count + " running builds",
+                () -> Files.readAllLines(signals.resolve("runs")).stream()
+                                .mapToInt(line -> line.startsWith("start") ? 1 : -1)
+                                .sum()
+                        == count);
     }
 
     /** Returns the job's error output. The job must leave {@code ticket} unused. */
@@ -184,8 +188,11 @@ class CiJobsIT {
                 "--repository=" + remote.getUrl(),
                 "--build-command=cd '" + signals + "'; " + BUILD_COMMAND,
                 "--sandbox-write=" + signals);
+        // While only one change is queued, the planner would spend the second slot on a hedge, which need not pass.
+        cluster.runCommand("budget", "0").assertSuccess();
         CHANGE_IDS.forEach(
                 id -> cluster.runCommand("submit", "--id", id, "--ref", id).assertSuccess());
+        cluster.runCommand("budget", Integer.toString(BUDGET)).assertSuccess();
         return cluster;
     }
 }
