@@ -61,7 +61,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: mergeq-broken, severity: critical }
             exp_annotations:
-              summary: The mainline fails to build. See 'mergeq status', then submit or push a fix.
+              summary: The mainline fails to build. See 'mergeq status' for the log and the probable cause.
 
   - name: quarantine
     interval: 1m
@@ -77,6 +77,58 @@ tests:
           - exp_labels: { job: mergeq-quarantined, severity: warning }
             exp_annotations:
               summary: A worker fails builds that pass on other workers. See 'mergeq workers'.
+
+  - name: ci_unavailable
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="ci_unavailable"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="ci_unavailable"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqCiUnavailable
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: critical }
+            exp_annotations:
+              summary: The CI system accepts or starts no jobs. See 'mergeq status'.
+
+  - name: worker_token_revoked
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="worker_token_revoked"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="worker_token_revoked"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqWorkerTokenRevoked
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: A worker or CI job cannot connect, because its token is revoked. See 'mergeq status'.
+
+  - name: code_host_unavailable
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="code_host_unavailable"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="code_host_unavailable"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqCodeHostUnavailable
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: critical }
+            exp_annotations:
+              summary: Polls of the code host fail, so pull requests may neither enter the queue nor land. See 'mergeq status'.
+
+  - name: target_graph_invalid
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="target_graph_invalid"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="target_graph_invalid"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqTargetGraphInvalid
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: warning }
+            exp_annotations:
+              summary: The mainline's target graph is invalid, so every change affects all targets. See 'mergeq status'.
 
   - name: planner
     interval: 1m

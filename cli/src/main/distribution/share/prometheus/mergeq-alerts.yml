@@ -29,7 +29,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: The mainline fails to build. See 'mergeq status', then submit or push a fix.
+          summary: The mainline fails to build. See 'mergeq status' for the log and the probable cause.
 
       - alert: MergeqWorkerQuarantined
         expr: max by (job) (mergeq_workers_quarantined and mergeq_ready == 1) > 0
@@ -46,3 +46,35 @@ groups:
           severity: warning
         annotations:
           summary: The planner is more than 10 s behind the queue, so builds start late. Check the leader's CPU and heap.
+
+      - alert: MergeqCiUnavailable
+        expr: max by (job) (mergeq_problem{kind="ci_unavailable"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: The CI system accepts or starts no jobs. See 'mergeq status'.
+
+      - alert: MergeqWorkerTokenRevoked
+        expr: max by (job) (mergeq_problem{kind="worker_token_revoked"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: A worker or CI job cannot connect, because its token is revoked. See 'mergeq status'.
+
+      - alert: MergeqCodeHostUnavailable
+        expr: max by (job) (mergeq_problem{kind="code_host_unavailable"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: Polls of the code host fail, so pull requests may neither enter the queue nor land. See 'mergeq status'.
+
+      - alert: MergeqTargetGraphInvalid
+        expr: max by (job) (mergeq_problem{kind="target_graph_invalid"}) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The mainline's target graph is invalid, so every change affects all targets. See 'mergeq status'.

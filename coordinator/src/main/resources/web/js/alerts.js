@@ -2,7 +2,7 @@
 
 import { createBanner } from "./components.js";
 import { createLogButton } from "./build-log.js";
-import { formatCount, formatDateTime } from "./format.js";
+import { formatCount, formatDateTime, formatSentence } from "./format.js";
 
 function describeCapacityShortage({ budget, worker_slot_count, usable_slot_count }) {
   if (worker_slot_count === 0) {
@@ -13,21 +13,26 @@ function describeCapacityShortage({ budget, worker_slot_count, usable_slot_count
     : `The workers that accept builds have only ${formatCount(usable_slot_count)} slots for a budget of ${formatCount(budget)}.`;
 }
 
+function describeBreakage({ commit, after_direct_push }) {
+  const location = commit ? ` at ${commit.slice(0, 12)}` : "";
+  return after_direct_push
+    ? `The mainline is broken${location}, after a direct push. Submit or push a fix. `
+    : `The mainline fails to build${location}. No direct push explains it, so check the services that builds use. `;
+}
+
 export function createQueueAlerts(queue) {
   const { landing_pause: pause, mainline, outage, budget, usable_slot_count } = queue;
   const breakage = mainline?.breakage;
   return [
+    queue.problems.map(({ message, since_ms }) =>
+      createBanner("failed", formatSentence(`since ${formatDateTime(since_ms)}, ${message}`)),
+    ),
     pause &&
       createBanner(
         "warning",
         `${pause.actor} paused landing${pause.allow_urgent ? ", except for urgent changes," : ""} on ${formatDateTime(pause.paused_at_ms)}: ${pause.reason}`,
       ),
-    breakage &&
-      createBanner(
-        "failed",
-        `The mainline is broken${breakage.commit ? ` at ${breakage.commit.slice(0, 12)}` : ""}. Submit or push a fix. `,
-        mainline.commit && createLogButton(breakage.build),
-      ),
+    breakage && createBanner("failed", describeBreakage(breakage), mainline.commit && createLogButton(breakage.build)),
     outage &&
       createBanner(
         "failed",

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason absent once the change is final
  * @param summary the wait reason or the verdict, as text
  * @param warning present while failed builds or its parent make the change more likely to fail than to land
- * @param landProbability absent for a final or held change, and while the planner is busy
+ * @param landProbability absent for a final or held change, during an outage, and while the planner is busy
  * @param estimate absent for a final change, while the wait has no predictable end, and until a build duration is known
  * @param blockingChain the dependency that is expected to resolve last, then the last one of that dependency, and so on
  * @param graph the blocking chain, the nearest other dependencies and the change itself, in queue order
@@ -35,6 +35,7 @@ public record ChangeExplanation(
         HELD,
         PAUSED,
         REMOTE_ERROR,
+        OUTAGE,
         LANDING,
         DEPENDENCIES,
         BUILDING,

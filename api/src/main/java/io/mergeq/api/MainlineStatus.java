@@ -25,8 +25,12 @@ public record MainlineStatus(
         BROKEN
     }
 
-    /** The failed build of the mainline alone. */
-    public record Breakage(@Nullable String commit, String build, List<String> targets) {}
+    /**
+     * The failed build of the mainline alone.
+     *
+     * @param afterDirectPush whether the mainline has commits that no build has passed. If not, the cause is probably outside the repository
+     */
+    public record Breakage(@Nullable String commit, String build, List<String> targets, boolean afterDirectPush) {}
 
     /** A push that removed {@code oldCommit} from the mainline. */
     public record Rewrite(String oldCommit, String commit, long detectedAtMs) {}

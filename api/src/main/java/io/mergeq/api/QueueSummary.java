@@ -1,5 +1,7 @@
 package io.mergeq.api;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param landingPause absent unless landing is paused
  * @param mainline absent without a repository, unless the mainline is broken
  * @param outage absent unless the builds of unrelated changes fail
+ * @param problems the faults outside the queue that an operator must repair
  * @param eventCursor the cursor from which the event log holds exactly what happened after this summary
  */
 public record QueueSummary(
@@ -34,7 +37,13 @@ public record QueueSummary(
         @Nullable Pause landingPause,
         @Nullable MainlineStatus mainline,
         @Nullable FaultStatus outage,
+        List<HealthProblem> problems,
         long eventCursor) {
+    /** A coordinator of release 0.3 omits {@code problems}. */
+    public QueueSummary {
+        problems = Objects.requireNonNullElse(problems, List.of());
+    }
+
     /** An operator's request that nothing lands, except urgent changes and their stack ancestors if {@code allowUrgent}. */
     public record Pause(String actor, String reason, long pausedAtMs, boolean allowUrgent) {}
 }

@@ -35,9 +35,15 @@ public record Credentials(
         if (sharedWorkerTokenHash.equals(Optional.of(hash))) {
             return Optional.of(WorkerCredential.SHARED);
         }
+        return findSignedCredential(token).filter(credential -> !isRevoked(credential));
+    }
+
+    /** Returns what {@code token} states, if this cluster signed it. It may be revoked. */
+    public Optional<WorkerCredential> findSignedCredential(String token) {
+        TokenHash hash = new Token(token).computeHash();
         return WorkerCredential.parseToken(new Token(token))
                 .filter(credential ->
-                        credential.createToken(peerToken).computeHash().equals(hash) && !isRevoked(credential));
+                        credential.createToken(peerToken).computeHash().equals(hash));
     }
 
     public boolean isRevoked(WorkerCredential credential) {

@@ -68,7 +68,7 @@ public record WorkerCredential(Kind kind, String subject, long issuedAtMs) {
     }
 
     /** Returns the name under which this credential is revoked. */
-    String getHolderName() {
+    public String getHolderName() {
         return subject.split(SESSION_SEPARATOR, 2)[0];
     }
 

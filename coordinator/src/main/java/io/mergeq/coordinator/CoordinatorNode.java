@@ -1,6 +1,7 @@
 package io.mergeq.coordinator;
 
 import com.google.common.io.Closer;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.config.ConfigException;
@@ -11,6 +12,10 @@ import io.mergeq.coordinator.auth.ClusterRevocations;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
+import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.coordinator.health.HealthMonitor;
+import io.mergeq.coordinator.health.RevokedTokenCheck;
+import io.mergeq.coordinator.health.TargetGraphCheck;
 import io.mergeq.coordinator.http.HttpServer;
 import io.mergeq.coordinator.jobs.JobClaimEndpoint;
 import io.mergeq.coordinator.jobs.JobScheduler;
@@ -50,6 +55,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final ThreadEventLoop loop = new ThreadEventLoop("mergeq-state");
     private final ThreadEventLoop plannerLoop = new ThreadEventLoop("mergeq-planner");
     private final ThreadEventLoop readLoop = new ThreadEventLoop("mergeq-read");
+    private final ClusterHealth health = new ClusterHealth(InstantSource.system());
 
     private CoordinatorNode() {}
 
@@ -101,7 +107,9 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(loop::close);
         loop.handleCompletion(plannerLoop.getTermination(), unused -> {}, loop::stopWithError);
         loop.handleCompletion(readLoop.getTermination(), unused -> {}, loop::stopWithError);
-        NodeTransport transport = new NodeTransport(NodeOptions.createTransportOptions(config));
+        RevokedTokenCheck tokens = new RevokedTokenCheck(config.credentials(), InstantSource.system());
+        NodeTransport transport =
+                new NodeTransport(NodeOptions.createTransportOptions(config, tokens::authenticateToken));
         addCloseAction(transport::close);
         QueueReplica replica = new QueueReplica(loop, plannerLoop, Clock.systemUTC(), store, settings.policy());
         replica.startReadReplica(readLoop);
@@ -119,21 +127,25 @@ public final class CoordinatorNode implements AutoCloseable {
         WorkerAuthenticator workers = new WorkerAuthenticator(config.credentials(), transport);
         workers.addService(new WorkerEndpoint(loop, controller.getWorkerGateway(), config.credentials()));
         workers.addService(new JobClaimEndpoint(config.credentials(), controller.getQueueService()));
-        addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService())::close);
+        addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService(), health)::close);
         BuildLogReader logs =
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
         ClusterRevocations revocations = ClusterRevocations.open(config.dataDirectory(), transport);
         addCloseAction(revocations::close);
+        health.addCheck(
+                HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> tokens.findProblem(controller.getQueueService()));
+        addCloseAction(HealthMonitor.start(health, transport)::close);
         transport.start();
         Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store);
         addCloseAction(
                 HttpServer.start(
-                                config,
-                                controller.getQueueService(),
-                                log.getMembershipService(),
-                                logs,
-                                revocations,
-                                repository)::close);
+                        config,
+                        controller.getQueueService(),
+                        log.getMembershipService(),
+                        logs,
+                        revocations,
+                        health,
+                        repository)::close);
     }
 
     private Optional<RepositoryServices> openRepository(
@@ -150,11 +162,12 @@ public final class CoordinatorNode implements AutoCloseable {
                 codeHost.flatMap(host -> host.getReadLimits().gitReadsPerSecond()));
         codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
+        addCloseAction(TargetGraphCheck.start(repository, service, targets, health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
         Optional<PullRequestService> pullRequests =
-                codeHost.map(host -> PullRequestService.start(config, host, service, branches));
+                codeHost.map(host -> PullRequestService.start(config, host, service, branches, health));
         pullRequests.ifPresent(started -> addCloseAction(started::close));
         Lander lander = new Lander(
                 LandingQueue.of(service, store::findSubmission),

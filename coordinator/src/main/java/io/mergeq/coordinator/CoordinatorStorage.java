@@ -26,7 +26,7 @@ public final class CoordinatorStorage {
         PrivateFiles.createDirectories(config.dataDirectory());
         InitialSnapshot.createStorage(
                 NodeOptions.createLogOptions(config).directory(),
-                NodeOptions.createTransportOptions(config),
+                NodeOptions.createTransportOptions(config, config.credentials()::isWorkerToken),
                 store.prepareSnapshot()::writeTo);
     }
 }

@@ -10,6 +10,7 @@ import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Derives the options of a coordinator's parts from its configuration file. */
@@ -32,7 +33,7 @@ final class NodeOptions {
                 timings.suspicionTimeout().toMillis());
     }
 
-    static TransportOptions createTransportOptions(CoordinatorConfig config) {
+    static TransportOptions createTransportOptions(CoordinatorConfig config, Predicate<String> isWorkerToken) {
         Map<String, RpcAddress> members = config.peers().stream()
                 .collect(Collectors.toMap(
                         Peer::id,
@@ -46,7 +47,7 @@ final class NodeOptions {
                 members,
                 config.getHttpUrl(config.getSelf()),
                 config.credentials().peerToken().value(),
-                config.credentials()::isWorkerToken,
+                isWorkerToken,
                 config.tls()
                         .map(tls -> new TransportOptions.TlsFiles(
                                 tls.trust().trustedCertificate(), tls.certificate(), tls.privateKey()))

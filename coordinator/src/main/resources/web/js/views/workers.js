@@ -1,5 +1,6 @@
 // The searchable list of workers: connected, lost, and drained while disconnected.
 
+import { createLogButton } from "../build-log.js";
 import { createBadge, createCard, createGroup, createNote, createTable } from "../components.js";
 import { createElement, updateChildren } from "../dom.js";
 import { formatCount, formatDateTime } from "../format.js";
@@ -30,7 +31,14 @@ function describeSlots(worker) {
   return worker.slot_count === undefined ? "not connected" : `${worker.build_count} of ${worker.slot_count}`;
 }
 
-function createWorkerTable(workers, query, createControl) {
+function describeQuarantine({ since_ms, build }, hasLogs) {
+  return [
+    `Its builds have kept failing since ${formatDateTime(since_ms)}, most recently ${build}. It returns when a build of the mainline passes on it. `,
+    hasLogs && createLogButton(build),
+  ];
+}
+
+function createWorkerTable(workers, query, createControl, hasLogs) {
   const matches = workers
     .filter((worker) => worker.name.includes(query))
     .sort((left, right) => getRank(left) - getRank(right) || NAME_ORDER.compare(left.name, right.name));
@@ -43,6 +51,9 @@ function createWorkerTable(workers, query, createControl) {
         Name: (worker) => worker.name,
         State: (worker) => (listConditions(worker).length > 0 ? listConditions(worker) : ["healthy"]).map(createBadge),
         "Slots in use": describeSlots,
+        ...(matches.some((worker) => worker.quarantine) && {
+          Reason: (worker) => worker.quarantine && describeQuarantine(worker.quarantine, hasLogs),
+        }),
         ...(createControl && { Control: createControl }),
       },
     ),
@@ -62,8 +73,9 @@ export function createWorkerList(user) {
     element: createCard("Workers", searchInput, content),
     renderData(cluster, queue) {
       const createControl = user.administrator && ((worker) => createDrainButton(worker, queue));
+      const [workers, hasLogs] = [listWorkers(cluster), Boolean(queue.mainline?.commit)];
       const renderTable = () =>
-        updateChildren(content, createWorkerTable(listWorkers(cluster), searchInput.value.trim(), createControl));
+        updateChildren(content, createWorkerTable(workers, searchInput.value.trim(), createControl, hasLogs));
       searchInput.oninput = renderTable;
       renderTable();
     },

@@ -64,7 +64,11 @@ public final class StatusMapper {
                 intent == null ? 0 : intent.members().size(),
                 breakage == null
                         ? null
-                        : new Breakage(breakage.commit(), breakage.build().toString(), breakage.targets()),
+                        : new Breakage(
+                                breakage.commit(),
+                                breakage.build().toString(),
+                                breakage.targets(),
+                                !mainline.isVerified()),
                 rewrite == null
                         ? null
                         : new MainlineStatus.Rewrite(rewrite.oldCommit(), rewrite.commit(), rewrite.detectedAtMs()),

@@ -2,6 +2,7 @@ package io.mergeq.cli.client;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.FaultStatus;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.api.MainlineStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.cli.OutputOptions;
@@ -43,6 +44,12 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                             + TerminalText.formatDuration(clock.millis() - pause.pausedAtMs()) + " by " + pause.actor()
                             + ": " + pause.reason());
         }
+        for (HealthProblem problem : queue.problems()) {
+            fields.addRow(
+                    "Problem",
+                    "for " + TerminalText.formatDuration(clock.millis() - problem.sinceMs()) + ", "
+                            + problem.message());
+        }
         FaultStatus outage = queue.outage();
         if (outage != null) {
             fields.addRow(
@@ -77,7 +84,9 @@ record QueuePrinter(OutputOptions output, Clock clock) {
                     "Broken",
                     (breakage.commit() == null ? "the mainline" : shortenCommit(breakage.commit()))
                             + " fails without any change: see 'mergeq logs --build " + breakage.build()
-                            + "', then submit or push a fix");
+                            + (breakage.afterDirectPush()
+                                    ? "', then submit or push a fix"
+                                    : "'. No direct push explains it, so check the services that builds use"));
         }
         MainlineStatus.Rewrite rewrite = mainline.lastRewrite();
         if (rewrite != null) {

@@ -87,6 +87,11 @@ final class Browser implements AutoCloseable {
         waitForText("main", "Pending", "Budget use");
     }
 
+    void openChange(String id) {
+        driver.executeScript("location.hash = '#/changes/' + arguments[0]", id);
+        waitForText("dl", "Change\n" + id);
+    }
+
     void clickElement(String text) {
         retryOperation(() ->
                 driver.findElement(By.xpath("(//a|//button)[.='" + text + "']")).click());

@@ -3,8 +3,13 @@ package io.mergeq.cli.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.mergeq.api.ChangeState;
 import io.mergeq.api.SignInCode;
+import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.api.simulation.Defect;
+import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
@@ -55,6 +60,49 @@ class ClusterPageIT {
         browser.waitForText(".banner", "Every worker is drained");
         List.of("worker-1", "worker-2").forEach(name -> client.getControls().setWorkerDrained(name, false));
         client.getControls().setBudget(1);
+    }
+
+    @Test
+    void namesTheBudgetOnlyWhileNoSlotIsFree() {
+        client.getControls().setBudget(1);
+        Changes.submitChange(client, "blocker", "//slots", 3_600);
+        ProcessCluster.waitUntil(
+                "the build of blocker",
+                () -> !client.getChange("blocker").builds().isEmpty());
+        Changes.submitChange(client, "dependent", "//slots", 0.01);
+        browser.openChange("dependent");
+        browser.waitForText(".banner", "It waits for a build slot");
+
+        client.getControls().setBudget(20);
+        browser.waitForText(".banner", "It waits for 1 unresolved dependency");
+
+        client.cancelChange("blocker");
+        browser.waitForText(".banner", "Landed");
+    }
+
+    @Test
+    void predictsNoFailureOfAChangeWithoutBuilds() {
+        client.getControls().setBudget(20);
+        for (String id : List.of("defect-1", "defect-2", "defect-3")) {
+            client.submitChange(new SubmitRequest(
+                    id,
+                    null,
+                    null,
+                    List.of("//typo"),
+                    1,
+                    null,
+                    SimulationSpec.of(0.01, 0, List.of(Defect.of("//typo")))));
+            ProcessCluster.waitUntil(
+                    "the failure of " + id, () -> client.getChange(id).state() == ChangeState.FAILED);
+        }
+        client.getControls().setBudget(0);
+        Changes.submitChange(client, "typo", "//typo", 0.01);
+
+        browser.openChange("typo");
+
+        browser.waitForText("main", "the budget is 0", "judged from other changes");
+        browser.waitForCount(".banner.failed", 0);
+        client.cancelChange("typo");
     }
 
     @Test

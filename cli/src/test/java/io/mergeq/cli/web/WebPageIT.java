@@ -127,6 +127,31 @@ class WebPageIT {
     }
 
     @Test
+    void findsAFinalChangeByItsTargetAndByPartOfItsAuthor() {
+        client.submitChange(new SubmitRequest(
+                "archived",
+                "Alice Wu <alice@example.com>",
+                null,
+                List.of("//search:final"),
+                1,
+                null,
+                SimulationSpec.of(3_600, 0, List.of())));
+        client.cancelChange("archived");
+
+        for (String query : List.of("search:final", "alice")) {
+            browser.enterText("[aria-label=Search]", "no such change");
+            browser.waitForCount("#changes tbody tr", 0);
+            browser.enterText("[aria-label=Search]", query);
+            browser.waitForCount("#changes tbody tr", 1);
+            browser.waitForText("#changes", "archived");
+        }
+        assertThat(cluster.runCommand("list", "--state=cancelled", "--author=alice")
+                        .assertSuccess()
+                        .standardOutput())
+                .contains("archived");
+    }
+
+    @Test
     void appliesAndListsControls() {
         browser.clickElement("Cluster");
         browser.waitForText("main", "leader", "healthy");

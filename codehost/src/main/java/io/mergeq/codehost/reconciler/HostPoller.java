@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,6 +40,8 @@ final class HostPoller {
     private Map<Long, String> listedVersions = Map.of();
     private Set<Long> changedNumbers = Set.of();
     private long pollCount;
+    private boolean lastPollFailed;
+    private volatile Optional<String> repeatedFailure = Optional.empty();
     private Optional<String> settingsVersion = Optional.empty();
 
     HostPoller(
@@ -66,7 +69,7 @@ final class HostPoller {
 
     void pollVersions() {
         List<Long> trackedNumbers = tracked.listNumbers(pullRequest -> true);
-        Map<Long, String> versions = host.listLabelledVersions();
+        Map<Long, String> versions = listVersions();
         // A pull request that a webhook reported may have lost its label before any list held it.
         trackedNumbers.stream()
                 .filter(number -> !versions.containsKey(number)
@@ -94,6 +97,25 @@ final class HostPoller {
                 : numbers.size();
         Iterables.limit(numbers, count).forEach(number -> work.scheduleNumber(number, VERSION_RESOLUTION));
         settingsVersion = version;
+    }
+
+    Optional<String> findFailure() {
+        return repeatedFailure;
+    }
+
+    private Map<Long, String> listVersions() {
+        try {
+            Map<Long, String> versions = host.listLabelledVersions();
+            lastPollFailed = false;
+            repeatedFailure = Optional.empty();
+            return versions;
+        } catch (RuntimeException e) {
+            if (lastPollFailed) {
+                repeatedFailure = Optional.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+            }
+            lastPollFailed = true;
+            throw e;
+        }
     }
 
     private void scheduleFirstList(Map<Long, String> versions) {

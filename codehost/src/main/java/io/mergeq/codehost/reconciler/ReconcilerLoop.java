@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -51,6 +52,7 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final Duration pollInterval;
     private final Reconciler reconciler;
     private final WorkQueue work;
+    private final HostPoller poller;
     private final ThreadFactory threadFactory = new ThreadFactoryBuilder()
             .setNameFormat("mergeq-code-host-%d")
             .setDaemon(true)
@@ -77,15 +79,15 @@ public final class ReconcilerLoop implements AutoCloseable {
         this.reconciler = new Reconciler(host, queue, config);
         this.work =
                 new WorkQueue(MAX_BACKGROUND_BATCH_COUNT * host.getReadLimits().batchSize());
+        this.poller = new HostPoller(host, work, tracked, queuedNumbers, pollInterval);
     }
 
     public static ReconcilerLoop start(
             CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
         ReconcilerLoop loop = new ReconcilerLoop(host, reader, queue, config);
         loop.repeatStep(loop::pollQueue, () -> QUEUE_POLL_INTERVAL);
-        HostPoller poller = new HostPoller(host, loop.work, loop.tracked, loop.queuedNumbers, config.pollInterval());
-        loop.repeatStep(poller::pollVersions, poller::getPollDelay);
-        loop.repeatStep(poller::sweepPullRequests, loop::getSweepInterval);
+        loop.repeatStep(loop.poller::pollVersions, loop.poller::getPollDelay);
+        loop.repeatStep(loop.poller::sweepPullRequests, loop::getSweepInterval);
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
             loop.repeatStep(loop::readBatch, host.getReadLimits()::minInterval);
         }
@@ -101,6 +103,11 @@ public final class ReconcilerLoop implements AutoCloseable {
         if (!hint.commit().isEmpty()) {
             scheduleMatching(pullRequest -> pullRequest.headCommit().equals(hint.commit()));
         }
+    }
+
+    /** Returns the error of the latest poll of the host, if the poll before it failed too. */
+    public Optional<String> findPollFailure() {
+        return poller.findFailure();
     }
 
     @Override

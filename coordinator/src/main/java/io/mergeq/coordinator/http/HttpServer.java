@@ -16,6 +16,7 @@ import io.mergeq.coordinator.auth.Authenticator;
 import io.mergeq.coordinator.auth.SessionRevocations;
 import io.mergeq.coordinator.auth.SignInLinks;
 import io.mergeq.coordinator.backup.BackupWriter;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
@@ -33,6 +34,7 @@ import java.util.function.Supplier;
 /** The HTTP server of one coordinator. */
 public final class HttpServer implements AutoCloseable {
 
+    private final ClusterHealth health;
     private final EventWatcher watcher;
     private final QueueMonitor monitor;
     private final EventStreamRoutes eventStreams;
@@ -46,10 +48,12 @@ public final class HttpServer implements AutoCloseable {
             MembershipService members,
             BuildLogReader logs,
             SessionRevocations revocations,
+            ClusterHealth health,
             Optional<RepositoryServices> repository) {
+        this.health = health;
         watcher = EventWatcher.start(service);
         reads = new ReadExecutor(service);
-        monitor = QueueMonitor.start(service, Clock.systemUTC());
+        monitor = QueueMonitor.start(service, health, Clock.systemUTC());
         eventStreams = new EventStreamRoutes(new EventRoutes(service, watcher), reads);
         logRoutes = new BuildLogRoutes(logs);
         javalin = Javalin.create(settings -> {
@@ -66,8 +70,9 @@ public final class HttpServer implements AutoCloseable {
             MembershipService members,
             BuildLogReader logs,
             SessionRevocations revocations,
+            ClusterHealth health,
             Optional<RepositoryServices> repository) {
-        HttpServer server = new HttpServer(config, service, members, logs, revocations, repository);
+        HttpServer server = new HttpServer(config, service, members, logs, revocations, health, repository);
         try {
             server.javalin.start();
         } catch (RuntimeException e) {
@@ -144,14 +149,15 @@ public final class HttpServer implements AutoCloseable {
         new BranchRoutes(pendingLimit, branches, codeHost).registerRoutes(router);
 
         RecentOutcomes outcomes = new RecentOutcomes(service::getHistory);
-        new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, outcomes, clock)).registerRoutes(router);
+        new ChangeRoutes(service, reads, watcher, new ChangeExplainer(service, health, outcomes, clock))
+                .registerRoutes(router);
         new ChangeListRoutes(service).registerRoutes(router);
         new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
         logRoutes.registerRoutes(router);
         var statistics = reads.shareRead("statistics", new StatisticsReporter(service, outcomes)::computeStatistics);
         router.addRead("/v1/statistics", call -> statistics.get());
 
-        QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor);
+        QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor, health);
         queueRoutes.registerRoutes(router);
         new ControlRoutes(service, queueRoutes).registerRoutes(router);
         new EventRoutes(service, watcher).registerRoutes(router);

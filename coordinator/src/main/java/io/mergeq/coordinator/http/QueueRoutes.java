@@ -4,6 +4,7 @@ import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.SlotLedger;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Summarizes the queue and the cluster. */
-record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monitor) {
+record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monitor, ClusterHealth health) {
 
     void registerRoutes(ApiRouter router) {
         // Only the state thread has the event cursor that belongs to a state.
@@ -72,6 +73,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                 StatusMapper.fromPause(queue.getLandingPause()),
                 StatusMapper.fromMainline(queue.getMainline()),
                 StatusMapper.fromOutage(queue.getAttribution().getOutage()),
+                health.listProblems(),
                 service.getHistory()
                         .getEventCursors()
                         .toCursor(service.getHistory().getLastEventSequence()));

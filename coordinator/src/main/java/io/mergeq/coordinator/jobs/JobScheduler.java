@@ -2,11 +2,13 @@ package io.mergeq.coordinator.jobs;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildReport;
@@ -65,11 +67,14 @@ public final class JobScheduler implements AutoCloseable {
     }
 
     public static JobScheduler start(
-            CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service) {
+            CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service, ClusterHealth health) {
         JobScheduler scheduler = new JobScheduler(config, launcher, service);
         long intervalMs = launcher.isPresent() ? STEP_INTERVAL_MS : CLEANUP_INTERVAL_MS;
         Future<?> unused = scheduler.stepThread.scheduleWithFixedDelay(
                 scheduler::runStep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        health.addCheck(
+                HealthProblem.Kind.CI_UNAVAILABLE,
+                () -> scheduler.tracker.filter(launches -> scheduler.isLeader()).flatMap(LaunchTracker::findProblem));
         return scheduler;
     }
 
@@ -79,9 +84,13 @@ public final class JobScheduler implements AutoCloseable {
         launchThreads.shutdownNow();
     }
 
+    private boolean isLeader() {
+        return service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
+    }
+
     private void runStep() {
         try {
-            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER) {
+            if (isLeader()) {
                 JobSessions sessions = service.readState(JobSessions::readQueue).join();
                 tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
                 long usefulCount = sessions.claimedSessions().size()

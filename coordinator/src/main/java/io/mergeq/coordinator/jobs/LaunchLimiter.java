@@ -9,7 +9,7 @@ final class LaunchLimiter {
     private static final int MAX_CONCURRENT_LAUNCHES = 8;
     private static final long WINDOW_MS = 60_000;
     private static final long MIN_BACKOFF_MS = 1_000;
-    private static final long MAX_BACKOFF_MS = 30_000;
+    static final long MAX_BACKOFF_MS = 30_000;
 
     private final int maxLaunchesPerMinute;
     private final Deque<Long> launchTimesMs = new ArrayDeque<>();

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -52,7 +53,12 @@ final class LaunchTracker {
     private long lastClaimAtMs = Long.MIN_VALUE;
 
     /** When a start timeout last passed without any claim, or null if a job has started since. */
-    private @Nullable Long stalledAtMs;
+    private volatile @Nullable Long stalledAtMs;
+
+    /** The failure of the latest launch, or null if that succeeded. */
+    private volatile @Nullable LaunchFailure launchFailure;
+
+    private record LaunchFailure(String message, long timeMs) {}
 
     LaunchTracker(
             LauncherConfig config,
@@ -125,6 +131,18 @@ final class LaunchTracker {
         return stalledAtMs == null ? limit : Math.min(limit, nowMs - stalledAtMs < getShortWaitMs() ? 0 : 1);
     }
 
+    /** Describes why the CI system runs no jobs. Evidence expires, because a queue without builds launches nothing. Thread-safe. */
+    Optional<String> findProblem() {
+        long minTimeMs = monotonicTimeMs.getAsLong() - 2 * startTimeout.toMillis() - LaunchLimiter.MAX_BACKOFF_MS;
+        return Optional.ofNullable(launchFailure)
+                .filter(failure -> failure.timeMs() >= minTimeMs)
+                .map(failure -> "the CI system accepts no jobs: " + failure.message())
+                .or(() -> Optional.ofNullable(stalledAtMs)
+                        .filter(timeMs -> timeMs >= minTimeMs)
+                        .map(timeMs ->
+                                "the CI system has started no job within " + Values.formatDuration(startTimeout)));
+    }
+
     boolean isLaunched(SessionId session) {
         return launchedSessions.contains(session);
     }
@@ -154,8 +172,10 @@ final class LaunchTracker {
         try {
             launcher.launchJob(ticketIssuer.apply(build.session()), build.id());
             succeeded = true;
+            launchFailure = null;
         } catch (IOException | IllegalArgumentException e) {
             LOGGER.warn("Cannot launch a job for build {}: {}", build.id(), e.getMessage());
+            launchFailure = new LaunchFailure(String.valueOf(e.getMessage()), monotonicTimeMs.getAsLong());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {

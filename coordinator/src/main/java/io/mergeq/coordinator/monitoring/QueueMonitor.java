@@ -1,10 +1,14 @@
 package io.mergeq.coordinator.monitoring;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.mergeq.api.ApiJson;
 import io.mergeq.api.ClusterStatus;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.LoggedEvent;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -42,18 +46,24 @@ public final class QueueMonitor implements AutoCloseable {
     private long cursor;
     private long readySequence;
 
-    private QueueMonitor(QueueService service, Clock clock) {
+    private QueueMonitor(QueueService service, ClusterHealth health, Clock clock) {
         this.service = service;
         this.lostWorkers = new LostWorkers(clock);
         this.stateMetrics = new StateMetrics(registry, service, clock);
+        for (HealthProblem.Kind kind : HealthProblem.Kind.values()) {
+            Gauge.builder("mergeq.problem", () -> health.findProblem(kind).isPresent() ? 1 : 0)
+                    .description("1 while 'mergeq status' shows the problem")
+                    .tag("kind", ApiJson.formatEnum(kind))
+                    .register(registry);
+        }
         service.registerMeters(registry);
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
     }
 
-    public static QueueMonitor start(QueueService service, Clock clock) {
-        QueueMonitor monitor = new QueueMonitor(service, clock);
+    public static QueueMonitor start(QueueService service, ClusterHealth health, Clock clock) {
+        QueueMonitor monitor = new QueueMonitor(service, health, clock);
         monitor.thread.setDaemon(true);
         monitor.thread.start();
         return monitor;

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.pullrequests;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.WebhookHint;
@@ -14,6 +15,7 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -53,13 +56,17 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     private @Nullable ReconcilerLoop loop;
 
     private PullRequestService(
-            CoordinatorConfig coordinator, CodeHost host, QueueService service, BranchService branches) {
+            CoordinatorConfig coordinator,
+            CodeHost host,
+            QueueService service,
+            BranchService branches,
+            ClusterHealth health) {
         this.config =
                 coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
         this.host = host;
         this.service = service;
         ChangeExplainer explainer =
-                new ChangeExplainer(service, new RecentOutcomes(service::getHistory), Clock.systemUTC());
+                new ChangeExplainer(service, health, new RecentOutcomes(service::getHistory), Clock.systemUTC());
 
         this.queue = new ReplicatedPullRequestQueue(
                 service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer);
@@ -68,8 +75,13 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     }
 
     public static PullRequestService start(
-            CoordinatorConfig config, CodeHost host, QueueService service, BranchService branches) {
-        PullRequestService pullRequests = new PullRequestService(config, host, service, branches);
+            CoordinatorConfig config,
+            CodeHost host,
+            QueueService service,
+            BranchService branches,
+            ClusterHealth health) {
+        PullRequestService pullRequests = new PullRequestService(config, host, service, branches, health);
+        health.addCheck(HealthProblem.Kind.CODE_HOST_UNAVAILABLE, pullRequests::findPollFailure);
         Future<?> unused = pullRequests.executor.scheduleWithFixedDelay(
                 pullRequests::updateLoop, 0, ROLE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return pullRequests;
@@ -103,6 +115,12 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     public void close() {
         executor.shutdownNow();
         updateLoop();
+    }
+
+    private synchronized Optional<String> findPollFailure() {
+        return Optional.ofNullable(loop)
+                .flatMap(ReconcilerLoop::findPollFailure)
+                .map(error -> "polls of the code host fail: " + error);
     }
 
     private synchronized void updateLoop() {

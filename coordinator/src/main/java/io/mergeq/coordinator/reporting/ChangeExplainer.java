@@ -6,6 +6,7 @@ import com.google.common.graph.Traverser;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.coordinator.QueueService;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
@@ -39,22 +40,24 @@ public final class ChangeExplainer {
     private final RecentOutcomes outcomes;
     private final ChangeReader changes;
     private final Clock clock;
-    private final WaitClassifier waits = new WaitClassifier();
+    private final WaitClassifier waits;
 
-    /** An undecided change. {@code failureEvidence} names a failed build that holds it. */
+    /** An undecided change.  */
     private record Subject(
             ChangeDetail change,
             WaitStatus status,
             List<String> stackedChanges,
-            @Nullable String failureEvidence) {}
+            boolean isInOutage,
+            @Nullable FailureEvidence evidence) {}
 
     private record Capture(Map<ChangeId, Subject> subjects, DependencySnapshot snapshot, long timeMs) {}
 
-    public ChangeExplainer(QueueService service, RecentOutcomes outcomes, Clock clock) {
+    public ChangeExplainer(QueueService service, ClusterHealth health, RecentOutcomes outcomes, Clock clock) {
         this.service = service;
         this.outcomes = outcomes;
         this.changes = ChangeReader.ofReadCopy(service, new ChangeMapper(ChangeExplanation.MAX_LIST_LENGTH));
         this.clock = clock;
+        this.waits = new WaitClassifier(health, clock);
     }
 
     /** Returns the explanations of those of {@code ids} that exist on this coordinator. It blocks. */
@@ -93,7 +96,8 @@ public final class ChangeExplainer {
                             changes.mapper().toDetail(change, queue, submissions),
                             waits.classifyChange(queue, submissions, change),
                             listStackedChanges(change),
-                            findFailureEvidence(change, failedBuilds)));
+                            WaitClassifier.isInOutage(queue, change),
+                            FailureEvidence.findEvidence(queue, change, failedBuilds)));
         }
         List<PendingChange> heads = undecided.stream()
                 .filter(change -> change.getHoldReason() == null)
@@ -108,22 +112,6 @@ public final class ChangeExplainer {
                 .limit(ChangeExplanation.MAX_LIST_LENGTH)
                 .map(descendant -> descendant.getId().value())
                 .toList();
-    }
-
-    private static @Nullable String findFailureEvidence(PendingChange change, List<Build> failedBuilds) {
-        Build evidence = null;
-        for (Build build : failedBuilds) {
-            if (build.getHead() == change || (evidence == null && build.includesDependency(change))) {
-                evidence = build;
-            }
-        }
-        if (evidence == null) {
-            return null;
-        }
-        List<String> targets = evidence.getRecord().failedTargets();
-        return "build " + evidence.getId()
-                + (evidence.getHead() == change ? "" : " of " + evidence.getHead() + ", which includes it,")
-                + " failed" + (targets.isEmpty() ? "" : " on " + targets.get(0));
     }
 
     private Optional<double[]> readLandProbabilities(DependencySnapshot snapshot) {
@@ -150,13 +138,14 @@ public final class ChangeExplainer {
 
     private static ChangeExplanation explainWait(Subject subject, Optional<ChangeForecast> forecast, long nowMs) {
         boolean isPredictable = subject.status().isPredictable();
+        Optional<ChangeForecast> outcome = forecast.filter(known -> !subject.isInOutage());
         return new ChangeExplanation(
                 subject.change(),
                 nowMs,
                 subject.status().reason(),
                 subject.status().summary(),
-                forecast.map(known -> findWarning(subject, known)).orElse(null),
-                forecast.map(ChangeForecast::getLandProbability).orElse(null),
+                outcome.map(known -> findWarning(subject, known)).orElse(null),
+                outcome.map(ChangeForecast::getLandProbability).orElse(null),
                 forecast.filter(known -> isPredictable)
                         .map(ChangeForecast::findEstimate)
                         .orElse(null),
@@ -167,12 +156,15 @@ public final class ChangeExplainer {
 
     /** A low probability that rests only on the outcomes of other changes is no reason for a warning. */
     private static @Nullable String findWarning(Subject subject, ChangeForecast forecast) {
-        String evidence = forecast.isParentUnlikelyToLand()
-                ? "its parent " + subject.change().parent() + " is unlikely to land"
-                : subject.failureEvidence();
-        return evidence == null || LandEstimator.isLikely(forecast.getLandProbability())
-                ? null
-                : "It will probably fail: " + evidence + ".";
+        FailureEvidence evidence = subject.evidence();
+        if (LandEstimator.isLikely(forecast.getLandProbability())) {
+            return null;
+        } else if (evidence != null && !evidence.isMainlineRuledOut()) {
+            return "It may fail: " + evidence.description() + ", but an outage is not ruled out yet.";
+        } else if (forecast.isParentUnlikelyToLand()) {
+            return "It will probably fail: its parent " + subject.change().parent() + " is unlikely to land.";
+        }
+        return evidence == null ? null : "It will probably fail: " + evidence.description() + ".";
     }
 
     private static ChangeExplanation explainVerdict(ChangeDetail change, long nowMs) {

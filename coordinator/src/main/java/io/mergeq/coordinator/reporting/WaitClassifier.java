@@ -3,34 +3,65 @@ package io.mergeq.coordinator.reporting;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.mergeq.api.ChangeExplanation.WaitReason;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.api.Hold;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.BuildRequestLimit;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.LandingPause;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.SubmissionView;
 import io.mergeq.core.queue.VerdictRules;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Finds out what a change waits for. It runs on the thread that owns the queue. */
 final class WaitClassifier {
     private static final int MAX_CACHED_SIZE_CHECKS = 20_000;
 
+    /** The estimate assumes that a CI job starts within this time. */
+    private static final long MAX_USUAL_JOB_START_MS = 30_000;
+
+    private final ClusterHealth health;
+    private final InstantSource clock;
+
     /** Whether every one of some running builds is too large to dispatch. The check reads all their dependencies. */
     private final Cache<List<BuildId>, Boolean> oversizedByBuilds =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_SIZE_CHECKS).build();
+
+    WaitClassifier(ClusterHealth health, InstantSource clock) {
+        this.health = health;
+        this.clock = clock;
+    }
+
+    /** Returns whether builds of the targets of {@code change} fail without it, so that its own failures prove nothing. */
+    static boolean isInOutage(QueueView queue, PendingChange change) {
+        return queue.getAttribution().getOutage() != null
+                || queue.getAttribution().hasMainlineFaultOn(change.getSpec().targets());
+    }
 
     WaitStatus classifyChange(QueueView queue, SubmissionView submissions, PendingChange change) {
         HoldReason hold = change.getHoldReason();
         LandingPause pause = queue.getLandingPause();
         String remoteError = queue.getMainline().getRemoteError();
-        if (hold != null) {
+        Optional<HealthProblem> hostProblem = health.findProblem(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
+        if (isInOutage(queue, change)
+                && (hold == null ? VerdictRules.findEligiblePass(change) == null : hold == HoldReason.SUSPECTED)) {
+            return new WaitStatus(
+                    WaitReason.OUTAGE, "Builds fail without this change too. It is built again when they recover.");
+        } else if (hold == HoldReason.MAINLINE_BROKEN) {
+            return new WaitStatus(
+                    WaitReason.HELD,
+                    "Held because builds fail without this change too. It re-enters at the end of the queue when they recover.");
+        } else if (hold != null) {
             return new WaitStatus(
                     WaitReason.HELD,
                     "Held because " + StatusMapper.convertEnum(hold, Hold.class).getDescription()
@@ -42,22 +73,46 @@ final class WaitClassifier {
         } else if (pause != null && queue.isLandingPausedFor(change)) {
             return new WaitStatus(
                     WaitReason.PAUSED, "Builds continue, but " + pause.actor() + " paused landing: " + pause.reason());
+        } else if (hostProblem.isPresent()) {
+            return new WaitStatus(
+                    WaitReason.REMOTE_ERROR,
+                    "Builds continue, but landing needs the code host, and "
+                            + hostProblem.get().message());
         }
-        return classifyBuilds(queue.getLedger(), submissions, change);
+        return classifyBuilds(queue, submissions, change);
     }
 
-    private WaitStatus classifyBuilds(SlotLedger ledger, SubmissionView submissions, PendingChange change) {
+    private WaitStatus classifyBuilds(QueueView queue, SubmissionView submissions, PendingChange change) {
+        SlotLedger ledger = queue.getLedger();
         int dependencyCount = change.countDependencies();
         String dependencies = dependencyCount + " unresolved " + (dependencyCount == 1 ? "dependency" : "dependencies");
         String suffix = dependencyCount == 0 ? "" : " It has " + dependencies + ".";
         int runningCount = change.getRunningBuilds().size();
+        boolean hasStartedBuild = change.getRunningBuilds().stream()
+                .map(build -> getSession(ledger, build))
+                .anyMatch(session -> !session.isUnclaimed());
+        boolean hasLiveBuild = change.getRunningBuilds().stream()
+                .map(build -> getSession(ledger, build))
+                .anyMatch(session -> !session.isUnclaimed() && !session.suspected());
+        Optional<HealthProblem> capacityProblem = hasLiveBuild ? Optional.empty() : findCapacityProblem(ledger);
         if (VerdictRules.findLandingBuild(change) != null) {
             return new WaitStatus(WaitReason.LANDING, "A build passed. It lands with the next push.");
         } else if (dependencyCount > 0 && VerdictRules.findEligiblePass(change) != null) {
             return new WaitStatus(WaitReason.DEPENDENCIES, "A build passed. It waits for " + dependencies + ".");
-        } else if (runningCount > 0
-                && change.getRunningBuilds().stream().allMatch(build -> isUnclaimed(ledger, build))) {
-            return new WaitStatus(WaitReason.BUILDING, "It waits for a CI job to start." + suffix);
+        } else if (capacityProblem.isPresent()) {
+            return new WaitStatus(
+                    WaitReason.NO_CAPACITY,
+                    "No build can start: " + capacityProblem.get().message());
+        } else if (runningCount > 0 && !hasStartedBuild) {
+            long waitMs = clock.millis()
+                    - change.getRunningBuilds().iterator().next().getSpec().fundedAtMs();
+            return new WaitStatus(
+                    WaitReason.BUILDING, "It waits for a CI job to start." + suffix, waitMs < MAX_USUAL_JOB_START_MS);
+        } else if (runningCount > 0 && !hasLiveBuild) {
+            return new WaitStatus(
+                    WaitReason.BUILDING,
+                    "Its worker does not respond. It is built again if the worker's lease expires." + suffix,
+                    /* isPredictable= */ false);
         } else if (runningCount > 0) {
             return hasOnlyOversizedBuilds(submissions, change)
                     ? new WaitStatus(
@@ -78,6 +133,11 @@ final class WaitClassifier {
             return new WaitStatus(
                     WaitReason.BUILDING,
                     "Its builds failed. A build of the mainline alone will show whether the change is at fault.");
+        } else if (FailureEvidence.isAwaitingCheck(queue, change)) {
+            return new WaitStatus(
+                    WaitReason.BUILDING,
+                    "A build failed. A build of the mainline alone is running, to show whether the change is at fault."
+                            + suffix);
         } else if (ledger.getFreeSlotCount() == 0) {
             return new WaitStatus(WaitReason.BUDGET, "It waits for a build slot." + suffix);
         } else if (dependencyCount > 0) {
@@ -90,9 +150,15 @@ final class WaitClassifier {
                 WaitReason.PLANNING, "Slots are free. It waits for the planner to start a build or to give a verdict.");
     }
 
-    private static boolean isUnclaimed(SlotLedger ledger, Build build) {
-        return Objects.requireNonNull(ledger.findSession(build.getSpec().session()))
-                .isUnclaimed();
+    /** Returns the problem that explains why no worker and no started CI job accepts builds. */
+    private Optional<HealthProblem> findCapacityProblem(SlotLedger ledger) {
+        return health.findProblem(HealthProblem.Kind.WORKER_TOKEN_REVOKED)
+                .or(() -> health.findProblem(HealthProblem.Kind.CI_UNAVAILABLE))
+                .filter(problem -> ledger.streamActiveSessions().allMatch(WorkerSession::isUnclaimed));
+    }
+
+    private static WorkerSession getSession(SlotLedger ledger, Build build) {
+        return Objects.requireNonNull(ledger.findSession(build.getSpec().session()));
     }
 
     private boolean hasOnlyOversizedBuilds(SubmissionView submissions, PendingChange change) {

@@ -7,7 +7,10 @@ import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.ChangeExplanation.WaitReason;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -20,6 +23,7 @@ import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -80,7 +84,14 @@ class ExplanationRoutesTest {
 
         ChangeExplanation explanation = explainChange("a");
         assertThat(explanation.change().state()).isEqualTo(ChangeState.PENDING);
-        assertThat(explanation.warning()).isEqualTo("It will probably fail: build b2 failed.");
+        assertThat(explanation.warning())
+                .isEqualTo("It may fail: build b2 failed, but an outage is not ruled out yet.");
+
+        server.service.applyCommand(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.BASELINE, List.of("x"), new ChangeId("a"), SESSION));
+        server.service.applyCommand(
+                new Command.FinishBuild(new BuildId(++buildCount), SESSION, BuildReport.of(BuildResult.PASSED)));
+        assertThat(explainChange("a").warning()).isEqualTo("It will probably fail: build b2 failed.");
     }
 
     @Test
@@ -110,7 +121,26 @@ class ExplanationRoutesTest {
         runBuild("dependent", BuildResult.FAILED);
 
         assertThat(explainChange("typo").warning())
-                .isEqualTo("It will probably fail: build b1 of dependent, which includes it, failed.");
+                .isEqualTo(
+                        "It may fail: build b1 of dependent, which includes it, failed, but an outage is not ruled out yet.");
+    }
+
+    @Test
+    void reportsAProblemInTheSummaryTheMetricsAndTheExplanation() {
+        submitChange("a", "x");
+        server.health.addCheck(HealthProblem.Kind.CI_UNAVAILABLE, () -> Optional.of("the CI system\nis down"));
+        server.health.runChecks();
+
+        assertThat(server.client.getQueueSummary().problems())
+                .map(HealthProblem::message)
+                .containsExactly("the CI system is down");
+        assertThat(server.sendAnonymousGet("/metrics").body())
+                .contains(
+                        "mergeq_problem{kind=\"ci_unavailable\"} 1", "mergeq_problem{kind=\"worker_token_revoked\"} 0");
+        assertThat(explainChange("a").summary()).isEqualTo("No build can start: the CI system is down");
+
+        openSession();
+        assertThat(explainChange("a").waitReason()).isEqualTo(WaitReason.PLANNING);
     }
 
     @Test

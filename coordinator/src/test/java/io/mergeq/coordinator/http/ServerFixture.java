@@ -20,6 +20,7 @@ import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.User;
 import io.mergeq.coordinator.auth.InMemoryRevocations;
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.core.command.Command;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -27,6 +28,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,7 @@ final class ServerFixture implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     final InMemoryQueueService service = new InMemoryQueueService();
+    final ClusterHealth health = new ClusterHealth(InstantSource.system());
     final QueueClient client;
 
     private final Map<String, Token> tokens =
@@ -88,6 +91,7 @@ final class ServerFixture implements AutoCloseable {
                 new InMemoryMembershipService(base.peers()),
                 (build, offset) -> Optional.empty(),
                 new InMemoryRevocations(),
+                health,
                 Optional.empty());
         clientConfig = cluster.createClientConfig();
         client = createClient("alice");

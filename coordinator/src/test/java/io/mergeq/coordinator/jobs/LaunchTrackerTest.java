@@ -117,6 +117,27 @@ class LaunchTrackerTest {
     }
 
     @Test
+    void reportsFailedLaunchesUntilOneSucceeds() {
+        failing = true;
+        runStep(0, createBuild("a", 1, false));
+        assertThat(tracker.findProblem()).contains("the CI system accepts no jobs: the CI system is down");
+
+        failing = false;
+        runStep(1_000, createBuild("a", 1, false));
+        assertThat(tracker.findProblem()).isEmpty();
+    }
+
+    @Test
+    void reportsJobsThatNeverStartUntilTheEvidenceExpires() {
+        runStep(0, createBuild("a", 1, false));
+        runStep(START_TIMEOUT.toMillis(), createBuild("a", 1, false));
+        assertThat(tracker.findProblem()).contains("the CI system has started no job within 5m");
+
+        runStep(4 * START_TIMEOUT.toMillis());
+        assertThat(tracker.findProblem()).isEmpty();
+    }
+
+    @Test
     void movesOldestWaitingBuildToIdleWorker() {
         JobSessions.WaitingBuild[] builds = {createBuild("a", 1, false), createBuild("b", 2, false)};
         freeWorkerSlotCount = 1;

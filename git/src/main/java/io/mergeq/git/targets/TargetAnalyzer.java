@@ -9,6 +9,8 @@ import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +23,7 @@ public final class TargetAnalyzer {
     private final Git git;
     private final GraphSource source;
     private final SymlinkReader symlinks;
+    private final AtomicLong failureCount = new AtomicLong();
 
     private TargetAnalyzer(Git git, GraphSource source) {
         this.git = git;
@@ -52,9 +55,27 @@ public final class TargetAnalyzer {
             return new DiffAnalysis(diff, oldGraph, loadGraph(newCommit), source.getName(), null);
         } catch (IOException | UncheckedIOException | ConfigException e) {
             LOG.warn("Target analysis of {}..{} failed: {}", oldCommit, newCommit, e.getMessage());
+            failureCount.incrementAndGet();
             DiffAnalysis.Failure failure = new DiffAnalysis.Failure(
                     String.valueOf(e.getMessage()), oldGraph != null && e instanceof ConfigException);
             return new DiffAnalysis(diff, TreeGraph.EMPTY, TreeGraph.EMPTY, source.getName(), failure);
+        }
+    }
+
+    /** Returns the number of calls of {@link #analyzeDiff} that could not load a graph. */
+    public long getFailureCount() {
+        return failureCount.get();
+    }
+
+    /** Returns why the graph of {@code commit} cannot be loaded. It throws if the mirror lacks that commit. */
+    public Optional<String> findGraphError(String commit) throws GitException {
+        try {
+            source.loadGraph(commit);
+            return Optional.empty();
+        } catch (GitException e) {
+            throw e;
+        } catch (IOException | ConfigException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

@@ -1,0 +1,228 @@
+package io.mergeq.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.ChangeExplanation;
+import io.mergeq.api.HealthProblem;
+import io.mergeq.api.Hold;
+import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.CommandProcess;
+import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClientConfig;
+import io.mergeq.git.testing.RequiresSandbox;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows a valid change's page through each kind of outage, from its start until the change lands. */
+@RequiresSandbox
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class OutagePageIT {
+    private static final String TARGETS_FILE = ".mergeq/targets.yaml";
+    private static final int TARGET_COUNT = 200;
+    private static final String GRAPH = IntStream.range(0, TARGET_COUNT)
+            .mapToObj(index -> "- {name: t%d, paths: [t%d]}\n".formatted(index, index))
+            .collect(Collectors.joining("", "format: mergeq-targets/1\ntargets:\n", ""));
+
+    @AutoClose
+    private static ProcessCluster cluster;
+
+    @AutoClose
+    private static Browser browser;
+
+    private static Path root;
+    private static Path faultFile;
+    private static TestRemote remote;
+    private static QueueClient client;
+    private static int changeCount;
+
+    @BeforeAll
+    static void startClusterAndBrowser(@TempDir Path directory) throws IOException {
+        browser = new Browser(directory.resolve("profile"));
+        root = directory.resolve("cluster");
+        faultFile = Files.createFile(
+                Files.createDirectory(directory.resolve("farm")).resolve("fault.sh"));
+        remote = new TestRemote(directory);
+        remote.pushToMainline(Map.of(TARGETS_FILE, GRAPH));
+        cluster = ProcessCluster.start(
+                root,
+                "--coordinators=3",
+                "--workers=3",
+                "--budget=12",
+                "--repository=" + remote.getUrl(),
+                "--build-command=sh '" + faultFile + "'",
+                "--sandbox-write=" + faultFile.getParent());
+        client = cluster.createClient();
+        browser.signIn(ClientConfig.load(root.resolve("client.yaml")));
+        // From now on the queue knows a build's duration, and could estimate.
+        browser.openChange(submitChange());
+        browser.waitForText(".banner", "Landed");
+    }
+
+    @Test
+    @Order(1)
+    void revokedWorkerToken() throws IOException {
+        List.of("worker-2", "worker-3").forEach(name -> client.getControls().setWorkerDrained(name, true));
+        cluster.runCommand("cluster", "remove-worker", "worker-1", "--data-dir", root)
+                .assertSuccess();
+        browser.clickElement("Queue");
+        browser.waitForText(".banner", "worker-1 cannot connect with a revoked token");
+        browser.openChange(submitChange());
+        browser.waitForText("main", "No build can start: worker-1 cannot connect with a revoked token", "no estimate");
+
+        cluster.killNode("worker-1");
+        cluster.runCommand("cluster", "add-worker", "worker-1", "--data-dir", root)
+                .assertSuccess();
+        cluster.restartStoppedNodes();
+
+        browser.waitForText(".banner", "Landed");
+        List.of("worker-2", "worker-3").forEach(name -> client.getControls().setWorkerDrained(name, false));
+        waitForProblems();
+    }
+
+    @Test
+    @Order(2)
+    void failingWorker() throws IOException {
+        Files.writeString(
+                faultFile, "case $MERGEQ_TARGETS_FILE in */worker-1/*) echo disk full; exit 75;; *) sleep 1;; esac");
+        String id = submitChange();
+        while (client.getQueueSummary().quarantinedWorkerCount() == 0) {
+            id = submitChange();
+        }
+        browser.clickElement("Cluster");
+        browser.waitForText("[data-key=worker-1]", "quarantined", "Its builds have kept failing");
+        browser.clickElement("Log");
+        browser.waitForText("dialog pre", "disk full");
+        browser.openChange(id);
+        browser.waitForText(".banner", "Landed");
+
+        Files.writeString(faultFile, "");
+
+        browser.clickElement("Cluster");
+        browser.waitForText("[data-key=worker-1]", "healthy");
+        ProcessCluster.waitUntil("all verdicts", () -> client.getQueueSummary().pendingCount() == 0);
+    }
+
+    @Test
+    @Order(3)
+    void failingServiceThatAllBuildsNeed() throws IOException {
+        Files.writeString(faultFile, "echo mirror unreachable; exit 1");
+        String id = submitChange();
+        ProcessCluster.waitUntil("the hold of " + id, () -> {
+            ChangeExplanation explanation = client.explainChange(id, Duration.ZERO);
+            assertThat(explanation.summary() + explanation.warning()).doesNotContain("probably fail", "build slot");
+            return explanation.change().holdReason() == Hold.MAINLINE_BROKEN;
+        });
+        browser.clickElement("Queue");
+        browser.waitForText(".banner", "No direct push explains it");
+        browser.clickElement("Log");
+        browser.waitForText("dialog pre", "mirror unreachable");
+        browser.openChange(id);
+        browser.waitForText(".banner", "builds fail without this change too");
+        assertThat(cluster.runCommand("status").standardOutput())
+                .contains("check the services")
+                .doesNotContain("push a fix");
+
+        Files.writeString(faultFile, "");
+
+        browser.waitForText(".banner", "Landed");
+    }
+
+    @Test
+    @Order(4)
+    void directPushOfAnInvalidTargetsFile() throws IOException {
+        remote.pushToMainline(Map.of(TARGETS_FILE, GRAPH + "- {name: typo, path: [typo]}\n"));
+        waitForProblems(HealthProblem.Kind.TARGET_GRAPH_INVALID);
+        assertThat(cluster.runCommand("status").standardOutput())
+                .containsPattern("Problem .*target graph is invalid: " + TARGETS_FILE + ":" + (TARGET_COUNT + 3));
+        browser.clickElement("Queue");
+        browser.waitForText(".banner", "every change affects all targets");
+
+        remote.pushToMainline(Map.of(TARGETS_FILE, GRAPH));
+
+        waitForProblems();
+    }
+
+    @Test
+    @Order(5)
+    void stoppedCiSystem(@TempDir Path directory) throws IOException {
+        Path script = Files.writeString(directory.resolve("launch.sh"), "echo connection refused; exit 1");
+        Path launcherFile = Files.writeString(
+                directory.resolve("launcher.yaml"), "format: mergeq-launcher/1\ncommand: sh '" + script + "'\n");
+        TestRemote ciRemote = new TestRemote(directory);
+        ciRemote.createBranch("ci", Map.of("file", "text"));
+        try (ProcessCluster ciCluster = ProcessCluster.start(
+                directory.resolve("cluster"),
+                "--coordinators=1",
+                "--budget=1",
+                "--launcher=" + launcherFile,
+                "--repository=" + ciRemote.getUrl(),
+                "--build-command=true")) {
+            ciCluster.createClient().submitBranch(new BranchSubmitRequest("ci", "ci"));
+            browser.signIn(ClientConfig.load(directory.resolve("cluster/client.yaml")));
+            browser.waitForText(".banner", "the CI system accepts no jobs", "connection refused");
+            browser.openChange("ci");
+            browser.waitForText("main", "No build can start: the CI system accepts no jobs", "no estimate");
+
+            Path ticketsFile = Files.createFile(directory.resolve("tickets"));
+            // A launch must not read a half-written script, which would succeed without a job.
+            Files.move(
+                    Files.writeString(directory.resolve("new.sh"), "echo $MERGEQ_TICKET >>'" + ticketsFile + "'"),
+                    script,
+                    StandardCopyOption.ATOMIC_MOVE);
+            browser.waitForText(".banner", "It waits for a CI job to start");
+            CommandProcess job = CommandProcess.startMergeq(
+                    Map.of("MERGEQ_TICKET", Files.readAllLines(ticketsFile).get(0)),
+                    "job",
+                    "--config",
+                    directory.resolve("cluster/worker/worker.yaml"));
+            try {
+                browser.waitForText(".banner", "Landed");
+            } finally {
+                job.getHandle().destroy();
+                job.waitForResult();
+            }
+            assertThat(ciCluster.createClient().getQueueSummary().problems()).isEmpty();
+        }
+    }
+
+    /** Submits a change of a target that no earlier change affects, and returns its id. */
+    private static String submitChange() throws IOException {
+        assertThat(changeCount).isLessThan(TARGET_COUNT);
+        String id = "t" + changeCount++;
+        remote.createBranch(id, Map.of(id + "/file", "text\n"));
+        client.submitBranch(new BranchSubmitRequest(id, id));
+        return id;
+    }
+
+    /** Waits until every coordinator reports exactly {@code expectedKinds}. */
+    private static void waitForProblems(HealthProblem.Kind... expectedKinds) {
+        ClientConfig config = ClientConfig.load(root.resolve("client.yaml"));
+        for (URI url : config.urls()) {
+            QueueClient nodeClient = new QueueClient(
+                    new ClientConfig(List.of(url), config.token(), config.tls()), CommandProcess.TIMEOUT);
+            ProcessCluster.waitUntil(
+                    List.of(expectedKinds) + " at " + url,
+                    () -> nodeClient.getQueueSummary().problems().stream()
+                            .map(HealthProblem::kind)
+                            .toList()
+                            .equals(List.of(expectedKinds)));
+        }
+    }
+}

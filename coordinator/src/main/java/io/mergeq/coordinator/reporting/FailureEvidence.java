@@ -1,0 +1,51 @@
+package io.mergeq.coordinator.reporting;
+
+import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.queue.PendingChange;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failed build that holds a change.
+ *
+ * @param isMainlineRuledOut whether a later build of the mainline alone has passed on the targets of some such build
+ */
+record FailureEvidence(String description, boolean isMainlineRuledOut) {
+    /** Prefers the latest own build of {@code change} among {@code failedBuilds}. */
+    static @Nullable FailureEvidence findEvidence(QueueView queue, PendingChange change, List<Build> failedBuilds) {
+        Build evidence = null;
+        boolean isRuledOut = false;
+        for (Build build : failedBuilds) {
+            if (build.getHead() == change || (evidence == null && build.includesDependency(change))) {
+                evidence = build;
+                isRuledOut =
+                        isRuledOut || isCovered(build, queue.getAttribution().getPassedChecks());
+            }
+        }
+        if (evidence == null) {
+            return null;
+        }
+        List<String> targets = evidence.getRecord().failedTargets();
+        return new FailureEvidence(
+                "build " + evidence.getId()
+                        + (evidence.getHead() == change ? "" : " of " + evidence.getHead() + ", which includes it,")
+                        + " failed" + (targets.isEmpty() ? "" : " on " + targets.get(0)),
+                isRuledOut);
+    }
+
+    /** Returns whether a running build of the mainline alone covers a failed build of {@code change}. */
+    static boolean isAwaitingCheck(QueueView queue, PendingChange change) {
+        return change.getConclusiveBuilds().stream()
+                .filter(BuildFailure::hasFailedCommand)
+                .anyMatch(build -> isCovered(build, queue.getAttribution().getRunningChecks()));
+    }
+
+    private static boolean isCovered(Build failedBuild, Collection<AttributionCheck> checks) {
+        return failedBuild.getRecord().isMergeFailure()
+                || checks.stream().anyMatch(BuildFailure.of(failedBuild)::isCoveredBy);
+    }
+}
