@@ -3,6 +3,7 @@ package io.mergeq.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.BuildId;
@@ -38,7 +39,7 @@ class QueueMonitorTest {
         long replayedSequence = service.getHistory().getLastEventSequence();
 
         Clock clock = Clock.offset(Clock.systemUTC(), Duration.ofHours(clockErrorHours));
-        try (QueueMonitor monitor = QueueMonitor.start(service, clock)) {
+        try (QueueMonitor monitor = QueueMonitor.start(service, new ClusterHealth(Clock.systemUTC()), clock)) {
             // This change lands before the monitor's thread learns that the replay has ended.
             landChange(3);
             service.readySequence.complete(replayedSequence);
