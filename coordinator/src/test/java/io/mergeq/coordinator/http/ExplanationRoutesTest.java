@@ -9,6 +9,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.coordinator.BuildRequestLimit;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
@@ -75,6 +76,7 @@ class ExplanationRoutesTest {
 
     @Test
     void warnsOfAProbableFailureBeforeTheVerdict() {
+        server.service.applyCommand(new Command.RaiseRulesVersion(RulesVersion.LATEST));
         openSession();
         submitChange("a", "x");
         assertThat(explainChange("a").warning()).isNull();

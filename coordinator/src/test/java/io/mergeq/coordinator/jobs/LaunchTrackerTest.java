@@ -131,7 +131,7 @@ class LaunchTrackerTest {
     void reportsJobsThatNeverStartUntilTheEvidenceExpires() {
         runStep(0, createBuild("a", 1, false));
         runStep(START_TIMEOUT.toMillis(), createBuild("a", 1, false));
-        assertThat(tracker.findProblem()).contains("the CI system has started no job within 5m");
+        assertThat(tracker.findProblem()).contains("the CI system has started no job within 300s");
 
         runStep(4 * START_TIMEOUT.toMillis());
         assertThat(tracker.findProblem()).isEmpty();
