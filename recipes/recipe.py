@@ -1,5 +1,6 @@
 """The parts of a recipe that do not depend on the build tool."""
 
+import glob
 import json
 import os
 import re
@@ -15,6 +16,7 @@ FILE_AND_LINE = re.compile(r"(?<![\w./@+-])([\w./@+-]+\.[A-Za-z]\w*)(?::\[?|\()(
 MAX_SCANNED_LINE_LENGTH = 2000
 MAX_LOCATION_COUNT = 200
 POLL_INTERVAL_S = 0.1
+IGNORED_PATHS_FILE = Path(".mergeq/ignored-paths")
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,24 @@ def list_own_paths(directory: Path, project_directories: set[Path]) -> list[str]
         return [str(directory)]
     entries = sorted(set(directory.iterdir()) - project_directories)
     return [path for entry in entries for path in list_own_paths(entry, project_directories)]
+
+
+def list_ignored_paths() -> list[str]:
+    """Returns the paths that match a line of IGNORED_PATHS_FILE."""
+    lines = IGNORED_PATHS_FILE.read_text(encoding="utf-8-sig").splitlines() if IGNORED_PATHS_FILE.exists() else []
+    paths: set[str] = set()
+    for line in lines:
+        if (pattern := line.strip().strip("/")) and not pattern.startswith("#"):
+            paths.update(glob.glob(pattern, recursive=True))
+    # The graph cannot hold other names, so those paths keep affecting every target.
+    return sorted(path for path in paths if path.isprintable() and "*" not in path)
+
+
+def print_graph(targets: list[dict[str, object]]) -> None:
+    ignored_paths = list_ignored_paths()
+    # Coordinators before 0.4 refuse the field, even if it is empty.
+    optional_fields = {"ignored_paths": ignored_paths} if ignored_paths else {}
+    json.dump({"format": "mergeq-targets/1", "targets": targets, **optional_fields}, sys.stdout, indent=0)
 
 
 def report_failed_target(name: str) -> None:
@@ -78,9 +98,13 @@ def run_tool(command: list[str], directory: str, scan_line: Callable[[str], Iter
 def run_recipe(read_targets: Callable[[], list[Target]], build_targets: Callable[[list[str], list[str]], int]) -> None:
     """Runs the subcommand `targets` or `build`. `build_targets` receives target names and the remaining arguments."""
     if sys.argv[1:] == ["targets"]:
-        json.dump({"format": "mergeq-targets/1", "targets": list(map(asdict, read_targets()))}, sys.stdout, indent=0)
+        print_graph(list(map(asdict, read_targets())))
     elif sys.argv[1:2] == ["build"]:
         requested = set(Path(os.environ["MERGEQ_TARGETS_FILE"]).read_text(encoding="utf-8").splitlines())
+        requested = {name for name in requested if not name.startswith("ignored:")}
+        if not requested:
+            print("Only ignored paths have changed, so there is nothing to build.")
+            return
         names = [target.name for target in read_targets()]
         # An unknown name is '*' or a removed target, whose removal can break any other.
         selected = [name for name in names if name in requested] if requested.issubset(names) else names

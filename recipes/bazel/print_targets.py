@@ -4,11 +4,14 @@
 The arguments are passed to `bazel query`.
 """
 
-import json
 import posixpath
 import subprocess
 import sys
+from pathlib import Path
 from xml.etree import ElementTree
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from recipe import print_graph  # noqa: E402
 
 # Toolchain resolution adds dependencies on these rules, which `bazel query` does not report.
 GLOBAL_RULE_CLASSES = {"toolchain", "platform"}
@@ -51,8 +54,7 @@ def main() -> None:
     result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
     if result.returncode != 0:
         sys.exit(result.returncode)
-    targets = convert_query_result(ElementTree.fromstring(result.stdout))
-    json.dump({"format": "mergeq-targets/1", "targets": targets}, sys.stdout, indent=0)
+    print_graph(convert_query_result(ElementTree.fromstring(result.stdout)))
 
 
 if __name__ == "__main__":

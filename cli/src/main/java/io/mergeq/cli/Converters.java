@@ -5,7 +5,12 @@ import io.mergeq.config.SandboxConfig;
 import io.mergeq.config.Values;
 import io.mergeq.planner.Policy;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -67,6 +72,30 @@ public final class Converters {
     public static final class PositiveDuration extends ParsingConverter<Duration> {
         PositiveDuration() {
             super(Values::parseDuration);
+        }
+    }
+
+    /** Converts an age, a date in UTC or an ISO 8601 instant to milliseconds since the Unix epoch. */
+    public static final class PastTimeMs extends ParsingConverter<Long> {
+        PastTimeMs() {
+            super(text -> Math.max(0, parseTime(text).toEpochMilli()));
+        }
+
+        private static Instant parseTime(String text) {
+            try {
+                if (text.contains("-")) {
+                    return text.contains("T")
+                            ? OffsetDateTime.parse(text).toInstant()
+                            : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+                }
+                return Instant.now()
+                        .minus(text.matches("\\d{1,5}d") ? Duration.parse("P" + text) : Values.parseDuration(text));
+            } catch (DateTimeException | IllegalArgumentException e) {
+                throw new IllegalArgumentException(
+                        "must be an age such as 90m, 12h or 7d, a date such as 2027-01-31, or a time such as 2027-01-31T09:00Z, but was '"
+                                + text + "'",
+                        e);
+            }
         }
     }
 

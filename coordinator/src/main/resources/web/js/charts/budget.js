@@ -8,7 +8,7 @@ export function createBudgetChart(budgetUse, queue) {
   const sumField = (name) => budgetUse.reduce((sum, use) => sum + use[name], 0);
   const totalMs = sumField("recent_build_ms");
   const rows = [
-    ...budgetUse.filter((use) => use.kind !== "mainline_check" || queue.mainline),
+    ...budgetUse.filter((use) => use.kind !== "mainline_check" || queue.mainline || use.recent_build_ms > 0),
     { kind: "cancelling", running_count: sumField("cancelling_count") },
   ];
   let usedCount = 0;

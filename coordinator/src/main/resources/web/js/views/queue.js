@@ -4,9 +4,9 @@ import { createQueueAlerts } from "../alerts.js";
 import { getJson } from "../api.js";
 import { createBudgetChart } from "../charts/budget.js";
 import { createLatencyChart } from "../charts/latency.js";
-import { createCard, createGroup, createMetric, createTable, createTargetLink } from "../components.js";
+import { createCard, createGroup, createMetric, createNote, createTable, createTargetLink } from "../components.js";
 import { updateChildren } from "../dom.js";
-import { formatCount, formatDuration } from "../format.js";
+import { formatCount, formatDuration, formatEnum } from "../format.js";
 import { createChangeList } from "./change-list.js";
 
 function createTotals(queue, latency) {
@@ -57,6 +57,31 @@ function createTargetCards({ contended_targets, flaky_targets }) {
   ];
 }
 
+function createCostCards({ waiting_times, target_costs, all_targets_causes, all_targets_count, outcome_count }) {
+  const waitTable = createTable(waiting_times, (row) => row.cause, "Nothing landed recently.", {
+    Cause: (row) => formatEnum(row.cause),
+    "Mean time": (row) => formatDuration(row.mean_ms),
+  });
+  const costTable = createTable(target_costs, (row) => row.target, "No change is final yet.", {
+    Target: (row) => createTargetLink(row.target),
+    "Slot time": (row) => formatDuration(row.build_ms),
+    Changes: (row) => formatCount(row.change_count),
+  });
+  return [
+    all_targets_count > 0 &&
+      createCard(
+        "Why changes affect all targets",
+        createNote(`${formatCount(all_targets_count)} of the last ${formatCount(outcome_count)} changes did.`),
+        createTable(all_targets_causes, (row) => row.cause, "", {
+          "Path or reason": (row) => row.cause,
+          Changes: (row) => formatCount(row.change_count),
+        }),
+      ),
+    createCard("What landed changes waited for", waitTable),
+    createCard("Targets that cost most", costTable),
+  ];
+}
+
 export function createQueueView() {
   const overview = createGroup("stack");
   const targets = createGroup("stack");
@@ -74,7 +99,7 @@ export function createQueueView() {
         createTotals(queue, statistics.latency),
         createGroup("split", latencyCard, budgetCard),
       );
-      updateChildren(targets, createTargetCards(statistics));
+      updateChildren(targets, createTargetCards(statistics), createCostCards(statistics));
       changeList.renderData(changePage);
     },
   };

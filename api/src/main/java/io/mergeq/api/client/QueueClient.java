@@ -133,7 +133,16 @@ public final class QueueClient {
     }
 
     public QueueStatistics getStatistics() {
-        return transport.sendRequest(ApiRequest.createGet("/v1/statistics"), QueueStatistics.class);
+        return getStatistics(null, null);
+    }
+
+    /** Covers the changes that became final from {@code sinceMs} until {@code untilMs}, or the latest ones if both are null. */
+    public QueueStatistics getStatistics(@Nullable Long sinceMs, @Nullable Long untilMs) {
+        return transport.sendRequest(
+                ApiRequest.createGet("/v1/statistics")
+                        .withParameter("since_ms", sinceMs)
+                        .withParameter("until_ms", untilMs),
+                QueueStatistics.class);
     }
 
     public QueueSummary getQueueSummary() {

@@ -97,7 +97,9 @@ final class Operations {
                     "/v1/statistics",
                     "getStatistics",
                     "Read latency, budget and target statistics",
-                    QueueStatistics.class),
+                    QueueStatistics.class,
+                    createQuery("since_ms", Long.class, "Cover the changes that became final at or after this time"),
+                    createQuery("until_ms", Long.class, "Cover the changes that became final before this time")),
             createGet(
                     "/v1/change-search",
                     "searchChanges",

@@ -5,6 +5,8 @@ import static io.mergeq.cli.TerminalText.formatDuration;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.cli.ClientOptions;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
@@ -12,13 +14,29 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code mergeq statistics}. */
-@Command(name = "statistics", description = "Show latency, budget use, and the most contended and flakiest targets.")
+@Command(name = "statistics", description = "Show latency and its causes, budget use, and the targets that cost most.")
 public final class StatisticsCommand implements Callable<Integer> {
     private static final int MAX_INTERVAL_COUNT = 8;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            converter = Converters.PastTimeMs.class,
+            description = "Cover the changes that became final since TIME, such as 12h, 7d or 2027-01-31 (UTC).")
+    private @Nullable Long sinceMs;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            converter = Converters.PastTimeMs.class,
+            description = "Cover the changes that became final before TIME.")
+    private @Nullable Long untilMs;
 
     @Mixin
     private ClientOptions clientOptions = new ClientOptions();
@@ -28,12 +46,15 @@ public final class StatisticsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        QueueStatistics statistics = clientOptions.createClient().getStatistics();
+        if (sinceMs != null && untilMs != null && untilMs < sinceMs) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--until must not precede --since");
+        }
+        QueueStatistics statistics = clientOptions.createClient().getStatistics(sinceMs, untilMs);
         output.printResponse(statistics, writer -> printTables(statistics, writer));
         return ExitStatus.SUCCESS;
     }
 
-    private static void printTables(QueueStatistics statistics, PrintWriter writer) {
+    private void printTables(QueueStatistics statistics, PrintWriter writer) {
         Table latencies = new Table("SINCE", "LANDED", "P50", "P90", "P99");
         List<QueueStatistics.Latency> history = statistics.latencyHistory();
         history.stream()
@@ -43,7 +64,7 @@ public final class StatisticsCommand implements Callable<Integer> {
         if (statistics.latency() != null) {
             addLatencyRow(latencies, "overall", statistics.latency());
         }
-        Table budget = new Table("BUILD KIND", "RUNNING", "CANCELLING", "RECENT SLOT TIME");
+        Table budget = new Table("BUILD KIND", "RUNNING", "CANCELLING", "SLOT TIME");
         statistics
                 .budgetUse()
                 .forEach(row -> budget.addRow(
@@ -58,8 +79,27 @@ public final class StatisticsCommand implements Callable<Integer> {
         Table flaky = new Table("FLAKY TARGET", "FLAKES", "LANDED CHANGES");
         statistics.flakyTargets().forEach(row -> flaky.addRow(row.target(), row.flakeCount(), row.landedCount()));
 
-        writer.println("The pending changes and the latest " + statistics.outcomeCount() + " final ones:");
-        for (Table table : List.of(latencies, budget, contended, flaky)) {
+        Table waits = new Table("WAITING FOR", "MEAN TIME");
+        statistics
+                .waitingTimes()
+                .forEach(row -> waits.addRow(ApiJson.formatEnum(row.cause()), formatDuration(row.meanMs())));
+        Table costs = new Table("COSTLY TARGET", "SLOT TIME", "CHANGES");
+        statistics
+                .targetCosts()
+                .forEach(row -> costs.addRow(row.target(), formatDuration(row.buildMs()), row.changeCount()));
+        Table causes = new Table("CHANGES ON ALL TARGETS", "PATH OR REASON");
+        statistics
+                .allTargetsCauses()
+                .forEach(row -> causes.addRow(row.changeCount() + " of " + statistics.allTargetsCount(), row.cause()));
+        writer.println("The pending changes and "
+                + (sinceMs == null && untilMs == null
+                        ? "the latest " + statistics.outcomeCount() + " final ones"
+                        : "the " + statistics.outcomeCount() + " final ones of that period"
+                                + (statistics.sampleSize() < statistics.outcomeCount()
+                                        ? ", estimated from " + statistics.sampleSize()
+                                        : ""))
+                + ":");
+        for (Table table : List.of(latencies, waits, budget, costs, contended, flaky, causes)) {
             writer.println();
             table.printRows(writer);
         }

@@ -155,6 +155,22 @@ class OutagePageIT {
     }
 
     @Test
+    @Order(0)
+    void pathThatMakesAChangeAffectAllTargets() throws IOException {
+        remote.createBranch("news", Map.of("NEWS.md", "text"));
+        cluster.runCommand("submit", "--ref=news", "--wait").assertSuccess();
+
+        browser.clickElement("Queue");
+
+        browser.waitForText("[data-key='Why changes affect all targets']", "1 of the last 2", "NEWS.md");
+        browser.waitForText("main", "landing build", "Slot time");
+        assertThat(cluster.runCommand("statistics", "--since=7d")
+                        .assertSuccess()
+                        .standardOutput())
+                .containsPattern("1 of 1 +NEWS.md");
+    }
+
+    @Test
     @Order(4)
     void directPushOfAnInvalidTargetsFile() throws IOException {
         remote.pushToMainline(Map.of(TARGETS_FILE, GRAPH + "- {name: typo, path: [typo]}\n"));

@@ -154,8 +154,7 @@ public final class HttpServer implements AutoCloseable {
         new ChangeListRoutes(service).registerRoutes(router);
         new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
         logRoutes.registerRoutes(router);
-        var statistics = reads.shareRead("statistics", new StatisticsReporter(service, outcomes)::computeStatistics);
-        router.addRead("/v1/statistics", call -> statistics.get());
+        new StatisticsRoutes(reads, new StatisticsReporter(service, outcomes)).registerRoutes(router);
 
         QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor, health);
         queueRoutes.registerRoutes(router);

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Latency percentiles of {@code landedChanges}, which are in landing order. */
-record LatencyStatistics(List<FinalChangeSummary> landedChanges) {
+/** Latency percentiles of {@code landedChanges}, which are in landing order and part of {@code selection}. */
+record LatencyStatistics(List<FinalChangeSummary> landedChanges, OutcomeSelection selection) {
     private static final int MAX_INTERVAL_COUNT = 48;
     private static final long MIN_INTERVAL_MS = 1_000;
 
@@ -50,14 +50,14 @@ record LatencyStatistics(List<FinalChangeSummary> landedChanges) {
         return landedChanges.get(landedChanges.size() - 1).resolvedAtMs();
     }
 
-    private static Latency computePercentiles(long startMs, long endMs, List<FinalChangeSummary> changes) {
+    private Latency computePercentiles(long startMs, long endMs, List<FinalChangeSummary> changes) {
         long[] latenciesMs = changes.stream()
                 .mapToLong(change -> change.resolvedAtMs() - change.acceptedAtMs())
                 .toArray();
         return new Latency(
                 startMs,
                 endMs,
-                changes.size(),
+                Math.toIntExact(selection.scaleTotal(changes.size())),
                 computePercentile(latenciesMs, 50),
                 computePercentile(latenciesMs, 90),
                 computePercentile(latenciesMs, 99));

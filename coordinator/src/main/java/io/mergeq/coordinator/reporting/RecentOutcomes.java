@@ -8,7 +8,6 @@ import io.mergeq.planner.estimate.TimingModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * on every coordinator and after a restart. It is thread-safe and does not use the state thread.
  */
 public final class RecentOutcomes {
-    private static final int MAX_COUNT = 5_000;
+    static final int MAX_COUNT = 5_000;
     private static final int PAGE_SIZE = 32;
 
     private final Supplier<HistoryReader> history;
@@ -68,7 +67,7 @@ public final class RecentOutcomes {
                 if (summary.index() <= lastIndex || added.size() == MAX_COUNT) {
                     return added;
                 }
-                added.add(OutcomeDigest.of(summary, Objects.requireNonNull(reader.findChange(summary.id()))));
+                added.add(OutcomeDigest.read(reader, summary));
             }
             cursor = page.nextCursor();
         } while (cursor != null);

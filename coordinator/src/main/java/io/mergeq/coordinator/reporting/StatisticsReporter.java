@@ -3,6 +3,8 @@ package io.mergeq.coordinator.reporting;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.BudgetUse;
+import io.mergeq.api.QueueStatistics.WaitCause;
+import io.mergeq.api.QueueStatistics.WaitingTime;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.ledger.Build;
@@ -13,13 +15,37 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Computes statistics. The read copy's thread only copies references to immutable records. */
-public record StatisticsReporter(QueueService service, RecentOutcomes outcomes) {
+public final class StatisticsReporter {
+    private final QueueService service;
+    private final RecentOutcomes outcomes;
+    private final MainlineCheckTimes checkTimes = new MainlineCheckTimes();
+
     private record StateCopy(List<ChangeSpec> changes, List<BuildRecord> builds) {}
 
+    public StatisticsReporter(QueueService service, RecentOutcomes outcomes) {
+        this.service = service;
+        this.outcomes = outcomes;
+    }
+
+    /** Covers the latest final changes. */
     public QueueStatistics computeStatistics() {
+        List<OutcomeDigest> digests = outcomes.getDigests();
+        long sinceMs = digests.size() < RecentOutcomes.MAX_COUNT
+                ? 0
+                : digests.get(0).summary().resolvedAtMs();
+        return computeStatistics(new OutcomeSelection(digests, digests.size()), new TimeRange(sinceMs, Long.MAX_VALUE));
+    }
+
+    /** Covers the changes that became final in {@code range}. */
+    public QueueStatistics computeStatistics(TimeRange range) {
+        return computeStatistics(OutcomeSelection.readRange(service.getHistory(), range, outcomes.getDigests()), range);
+    }
+
+    private QueueStatistics computeStatistics(OutcomeSelection selection, TimeRange range) {
         StateCopy state = service.readCopy((queue, submissions) -> new StateCopy(
                         queue.getPendingChanges().stream()
                                 .map(PendingChange::getSpec)
@@ -28,23 +54,55 @@ public record StatisticsReporter(QueueService service, RecentOutcomes outcomes) 
                                 .map(Build::getRecord)
                                 .toList()))
                 .join();
-        List<OutcomeDigest> digests = outcomes.getDigests();
+        List<OutcomeDigest> digests = selection.digests();
         List<OutcomeDigest> landed =
                 digests.stream().filter(digest -> digest.sample().landed()).toList();
         LatencyStatistics latencies = new LatencyStatistics(
-                landed.stream().map(OutcomeDigest::summary).toList());
+                landed.stream().map(OutcomeDigest::summary).toList(), selection);
         return new QueueStatistics(
+                Math.toIntExact(selection.totalCount()),
                 digests.size(),
                 latencies.computeTotal(),
                 latencies.computeHistory(),
                 Stream.of(BuildKind.values())
-                        .map(kind -> computeBudgetUse(kind, state.builds(), digests))
+                        .map(kind -> computeBudgetUse(kind, state.builds(), computeBuildTimeMs(kind, selection, range)))
                         .toList(),
                 TargetStatistics.findContendedTargets(state.changes()),
-                TargetStatistics.findFlakyTargets(landed));
+                TargetStatistics.findFlakyTargets(landed, selection),
+                computeWaitingTimes(landed),
+                TargetStatistics.findCostlyTargets(selection),
+                selection.scaleTotal(digests.stream()
+                        .filter(digest -> !digest.allTargetsCauses().isEmpty())
+                        .count()),
+                TargetStatistics.findAllTargetsCauses(selection));
     }
 
-    private static BudgetUse computeBudgetUse(BuildKind kind, List<BuildRecord> builds, List<OutcomeDigest> digests) {
+    private long computeBuildTimeMs(BuildKind kind, OutcomeSelection selection, TimeRange range) {
+        return kind == BuildKind.MAINLINE_CHECK
+                ? checkTimes.computeTimeMs(service.getHistory(), range)
+                : selection.scaleTotal(selection.digests().stream()
+                        .mapToLong(digest -> digest.buildTimesMs().getOrDefault(kind, 0L))
+                        .sum());
+    }
+
+    private static List<WaitingTime> computeWaitingTimes(List<OutcomeDigest> landed) {
+        List<Map<WaitCause, Long>> timesMs = landed.stream()
+                .map(OutcomeDigest::waitingTimesMs)
+                .filter(times -> !times.isEmpty())
+                .toList();
+        return timesMs.isEmpty()
+                ? List.of()
+                : Stream.of(WaitCause.values())
+                        .map(cause -> new WaitingTime(
+                                cause,
+                                timesMs.stream()
+                                                .mapToLong(times -> times.getOrDefault(cause, 0L))
+                                                .sum()
+                                        / timesMs.size()))
+                        .toList();
+    }
+
+    private static BudgetUse computeBudgetUse(BuildKind kind, List<BuildRecord> builds, long buildTimeMs) {
         List<BuildState> states = builds.stream()
                 .filter(build -> build.spec().kind() == kind)
                 .map(BuildRecord::state)
@@ -53,8 +111,6 @@ public record StatisticsReporter(QueueService service, RecentOutcomes outcomes) 
                 StatusMapper.convertEnum(kind, BuildDetail.Kind.class),
                 Collections.frequency(states, BuildState.RUNNING),
                 Collections.frequency(states, BuildState.CANCELLING),
-                digests.stream()
-                        .mapToLong(digest -> digest.buildTimesMs().getOrDefault(kind, 0L))
-                        .sum());
+                buildTimeMs);
     }
 }

@@ -1,16 +1,19 @@
 package io.mergeq.coordinator.reporting;
 
+import io.mergeq.api.QueueStatistics.AllTargetsCause;
 import io.mergeq.api.QueueStatistics.ContendedTarget;
 import io.mergeq.api.QueueStatistics.FlakyTarget;
+import io.mergeq.api.QueueStatistics.TargetCost;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Ranks targets by the dependencies and the flakes that they cause. */
+/** Ranks targets by the dependencies, the flakes and the slot time that they cause. */
 final class TargetStatistics {
     private static final int MAX_ROW_COUNT = 10;
 
@@ -31,13 +34,42 @@ final class TargetStatistics {
                 .toList();
     }
 
-    static List<FlakyTarget> findFlakyTargets(List<OutcomeDigest> landedChanges) {
-        return countTargets(landedChanges.stream().map(OutcomeDigest::flakyTargets))
-                .sorted(Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry.comparingByKey()))
-                .limit(MAX_ROW_COUNT)
-                .map(entry ->
-                        new FlakyTarget(entry.getKey(), entry.getValue(), countChanges(landedChanges, entry.getKey())))
+    static List<FlakyTarget> findFlakyTargets(List<OutcomeDigest> landedChanges, OutcomeSelection selection) {
+        return selectLargest(countTargets(landedChanges.stream().map(OutcomeDigest::flakyTargets)))
+                .map(entry -> new FlakyTarget(
+                        entry.getKey(),
+                        selection.scaleTotal(entry.getValue()),
+                        selection.scaleTotal(countChanges(landedChanges, entry.getKey()))))
                 .toList();
+    }
+
+    static List<TargetCost> findCostlyTargets(OutcomeSelection selection) {
+        Map<String, Long> timesMs = new HashMap<>();
+        for (OutcomeDigest digest : selection.digests()) {
+            long shareMs = digest.buildTimesMs().values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum()
+                    / digest.summary().targetCount();
+            digest.searchEntry().targets().forEach(target -> timesMs.merge(target, shareMs, Long::sum));
+        }
+        return selectLargest(timesMs.entrySet().stream())
+                .map(entry -> new TargetCost(
+                        entry.getKey(),
+                        selection.scaleTotal(countChanges(selection.digests(), entry.getKey())),
+                        selection.scaleTotal(entry.getValue())))
+                .toList();
+    }
+
+    static List<AllTargetsCause> findAllTargetsCauses(OutcomeSelection selection) {
+        return selectLargest(countTargets(selection.digests().stream().map(OutcomeDigest::allTargetsCauses)))
+                .map(entry -> new AllTargetsCause(entry.getKey(), selection.scaleTotal(entry.getValue())))
+                .toList();
+    }
+
+    private static Stream<Map.Entry<String, Long>> selectLargest(Stream<Map.Entry<String, Long>> totals) {
+        return totals.sorted(
+                        Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry.comparingByKey()))
+                .limit(MAX_ROW_COUNT);
     }
 
     private static long countChanges(List<OutcomeDigest> changes, String target) {

@@ -49,9 +49,12 @@ public final class InMemoryQueueService implements QueueService {
     /** Counts the reads of requests, and not those that sample metrics. */
     final AtomicInteger readCount = new AtomicInteger();
 
-    public synchronized Optional<Rejection> applyCommand(Command command) {
-        Transition transition = store.applyEntry(
-                        new CommandBatch(System.currentTimeMillis(), List.of(command)), applied -> {})
+    public Optional<Rejection> applyCommand(Command command) {
+        return applyCommand(System.currentTimeMillis(), command);
+    }
+
+    public synchronized Optional<Rejection> applyCommand(long timeMs, Command command) {
+        Transition transition = store.applyEntry(new CommandBatch(timeMs, List.of(command)), applied -> {})
                 .get(0);
         nextEntry.complete(null);
         nextEntry = new CompletableFuture<>();

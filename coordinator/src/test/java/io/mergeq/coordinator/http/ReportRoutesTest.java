@@ -70,6 +70,22 @@ class ReportRoutesTest {
     }
 
     @Test
+    void coversOnlyTheRequestedTimeRange() throws IOException {
+        long resolvedAtMs =
+                Objects.requireNonNull(server.client.getChange("flaky").resolvedAtMs());
+
+        assertThat(server.client.getStatistics(resolvedAtMs, resolvedAtMs + 1).outcomeCount())
+                .isOne();
+        assertThat(server.client.getStatistics(resolvedAtMs + 1, null).outcomeCount())
+                .isZero();
+        assertThat(server.client.getStatistics(null, resolvedAtMs).flakyTargets())
+                .isEmpty();
+        assertThat(ServerFixture.parseError(server.sendGet("/v1/statistics?since_ms=2&until_ms=1"))
+                        .message())
+                .contains("until_ms");
+    }
+
+    @Test
     void searchesForLiteralTextInAnyCase() throws IOException {
         assertThat(searchIds("query=F")).containsExactly("first", "flaky");
         assertThat(searchIds("query=//Y")).containsExactly("first", "second");

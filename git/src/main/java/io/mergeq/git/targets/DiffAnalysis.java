@@ -113,12 +113,11 @@ public final class DiffAnalysis {
             return Optional.of((before.isEmpty() ? "the mainline has no " : "it deletes ") + sourceName);
         }
         // Any target may read an existing file without an owner, even if this diff gives it one.
-        return diff.paths().stream()
+        Stream<String> unownedPaths = diff.paths().stream()
                 .filter(path -> before.findOwners(path).isEmpty()
                         && (!diff.addedPaths().contains(path)
-                                || after.findOwners(path).isEmpty()))
-                .findFirst()
-                .map(path -> "no target in " + sourceName + " has the path '" + path + "'")
+                                || after.findOwners(path).isEmpty()));
+        return UnownedPaths.formatReason(sourceName, unownedPaths)
                 .or(() -> Streams.stream(pendingImpacts)
                         .filter(entry -> entry.getValue().edit().unknown())
                         .findFirst()

@@ -1,5 +1,6 @@
 package io.mergeq.git.targets;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -29,6 +30,7 @@ final class GraphParser {
     private static final int MAX_PATH_LENGTH = 4_096;
     private static final String FORMAT = "mergeq-targets/1";
     private static final int MAX_NAME_LENGTH = 1_000;
+    private static final String IGNORED_PREFIX = "ignored:";
 
     /** Finds the syntax of a pattern, a list, a variable or a Windows path. Names of real files can contain it too. */
     private static final Pattern PATTERN_SYNTAX = Pattern.compile("[\\\\{\\[?,;|$]|^[!~^\\s]|\\s$");
@@ -41,7 +43,10 @@ final class GraphParser {
             .build()
             .readerFor(JsonGraph.class);
 
-    private record JsonGraph(String format, List<JsonTarget> targets) {}
+    private record JsonGraph(
+            String format,
+            List<JsonTarget> targets,
+            @JsonProperty("ignored_paths") List<String> ignoredPaths) {}
 
     private record JsonTarget(String name, List<String> paths, List<String> dependencies) {}
 
@@ -89,7 +94,12 @@ final class GraphParser {
                     && names.size() == targets.size()
                     && countInputs(targets) <= MAX_INPUT_COUNT
                     && targets.stream().allMatch(target -> names.containsAll(target.dependencies()));
-            return valid ? Optional.of(targets) : Optional.empty();
+            return valid
+                    ? Optional.of(addIgnoredPaths(
+                            targets,
+                            Lists.transform(
+                                    graph.ignoredPaths(), pathParser.andThen(GraphParser::createIgnoredTarget)::apply)))
+                    : Optional.empty();
         } catch (JsonProcessingException | IllegalArgumentException e) {
             return Optional.empty();
         }
@@ -116,8 +126,21 @@ final class GraphParser {
                     }
                 }
             }
-            return targets;
+            return addIgnoredPaths(
+                    targets, root.findList("ignored_paths", pathParser.andThen(GraphParser::createIgnoredTarget)));
         });
+    }
+
+    /** An ignored path is a target without dependents. It still orders the changes that edit it, which may not merge with each other. */
+    private static Target createIgnoredTarget(String path) {
+        if (path.isEmpty()) {
+            throw new IllegalArgumentException("must not be the repository's root");
+        }
+        return new Target(parseName(IGNORED_PREFIX + path), List.of(path), List.of());
+    }
+
+    private static List<Target> addIgnoredPaths(List<Target> targets, List<Target> ignoredTargets) {
+        return Stream.concat(targets.stream(), ignoredTargets.stream()).toList();
     }
 
     private static Target readTarget(

@@ -61,6 +61,15 @@ class RecipesIT {
                         new Target("libs/text", List.of("libs/text"), List.of("libs")));
         assertBuildStatus("maven", "app", 0);
         assertBuildStatus("maven", "libs/broken", 1);
+
+        writeFile("README.md", "text");
+        writeFile(".mergeq/ignored-paths", "\ufeff*.md\r\n\r\n# A comment\r\n/absent/\r\n");
+        readTargets("maven");
+        assertThat(GraphParser.parseGraph("output", Files.readString(outputDirectory.resolve("output")), path -> true)
+                        .findOwners("README.md"))
+                .containsExactly("ignored:README.md");
+        assertBuildStatus("maven", "ignored:README.md", 0);
+
         writePom("libs/broken", "broken", "");
         assertBuildStatus("maven", "extra", 0);
     }

@@ -46,6 +46,25 @@ class TargetAnalyzerTest {
     }
 
     @Test
+    void ignoredPathAffectsOnlyTheTargetsThatListIt() throws IOException {
+        mainline = remote.pushToMainline(
+                Map.of(TargetAnalyzer.TARGETS_FILE, GRAPH + "ignored_paths: [README.md, app/b]\n"));
+        TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
+
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "1", "README.md"))
+                        .targets())
+                .containsExactly("ignored:README.md");
+        assertThat(analyzeEntries(analyzer, formatEntry("100644", "1", "app/b")).targets())
+                .containsExactly("app", "ignored:app/b");
+        TargetImpact global = analyzeEntries(
+                analyzer,
+                formatEntry("100644", "1", "LICENSE")
+                        + formatEntry("100644", "2", "NEWS")
+                        + formatEntry("100644", "3", "README.md"));
+        assertThat(UnownedPaths.parseReason(global.reason())).containsExactlyInAnyOrder("LICENSE", "NEWS");
+    }
+
+    @Test
     void findsTargetsOfEveryKindOfEdit() throws IOException {
         TargetAnalyzer analyzer = TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl()));
         String unusualPath = "-文 \"档\"/a\tb\nc";

@@ -1,0 +1,70 @@
+package io.mergeq.coordinator.reporting;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.mergeq.coordinator.storage.CursorExpiredException;
+import io.mergeq.coordinator.storage.HistoryReader;
+import io.mergeq.coordinator.storage.LoggedEvent;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.BuildKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sums the slot time of the checks of the mainline. They belong to no change, so only the event log holds them. It is thread-safe. */
+final class MainlineCheckTimes {
+    private static final int BLOCK_SIZE = 256;
+
+    /** Of a range with more blocks of events, only an evenly spaced sample is read. */
+    private static final int MAX_BLOCK_COUNT = 1_024;
+
+    /** The sums of complete blocks, by their first sequence. */
+    private final Cache<Long, Long> timesMsByBlock =
+            CacheBuilder.newBuilder().maximumSize(16L * MAX_BLOCK_COUNT).build();
+
+    /** Returns the time of the checks that ended in {@code range}, as far as their events are retained. */
+    long computeTimeMs(HistoryReader history, TimeRange range) {
+        TimeRange.Indexes sequences = range.selectIndexes(
+                new TimeRange.Indexes(history.getFirstEventSequence(), history.getLastEventSequence() + 1),
+                sequence -> readEvents(history, sequence, sequence + 1).stream()
+                        .mapToLong(LoggedEvent::timeMs)
+                        .findFirst()
+                        .orElse(0));
+        // With a power of two, a range that moves keeps most of its cached blocks.
+        long stride = BLOCK_SIZE;
+        while (sequences.end() - sequences.start() > stride * MAX_BLOCK_COUNT) {
+            stride *= 2;
+        }
+        long timeMs = 0;
+        for (long blockStart = sequences.start() / stride * stride;
+                blockStart < sequences.end();
+                blockStart += stride) {
+            long start = Math.max(blockStart, sequences.start());
+            long end = Math.min(blockStart + BLOCK_SIZE, sequences.end());
+            timeMs += end - start == BLOCK_SIZE
+                    ? timesMsByBlock.asMap().computeIfAbsent(start, unused -> sumTimesMs(history, start, end))
+                    : sumTimesMs(history, start, end);
+        }
+        return timeMs * (stride / BLOCK_SIZE);
+    }
+
+    private static long sumTimesMs(HistoryReader history, long startSequence, long endSequence) {
+        return readEvents(history, startSequence, endSequence).stream()
+                .mapToLong(logged -> logged.event() instanceof QueueEvent.BuildFinished finished
+                                && finished.build().kind() == BuildKind.MAINLINE_CHECK
+                        ? logged.timeMs() - finished.build().fundedAtMs()
+                        : 0)
+                .sum();
+    }
+
+    private static List<LoggedEvent> readEvents(HistoryReader history, long startSequence, long endSequence) {
+        List<LoggedEvent> events = new ArrayList<>();
+        try {
+            for (long next = startSequence; next < endSequence; next = startSequence + events.size()) {
+                events.addAll(history.readEvents(next - 1, (int) (endSequence - next)));
+            }
+            return events;
+        } catch (CursorExpiredException e) {
+            return List.of();
+        }
+    }
+}

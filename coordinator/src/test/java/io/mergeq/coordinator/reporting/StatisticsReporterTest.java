@@ -1,0 +1,111 @@
+package io.mergeq.coordinator.reporting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.BuildDetail;
+import io.mergeq.api.QueueStatistics;
+import io.mergeq.api.QueueStatistics.TargetCost;
+import io.mergeq.coordinator.http.InMemoryQueueService;
+import io.mergeq.core.RulesVersion;
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StatisticsReporterTest {
+    private static final SessionId SESSION = new SessionId("session");
+
+    private final InMemoryQueueService service = new InMemoryQueueService();
+    private final StatisticsReporter reporter =
+            new StatisticsReporter(service, new RecentOutcomes(service::getHistory));
+
+    @BeforeEach
+    void openSession() {
+        applyCommand(0, new Command.InitializeQueue(10));
+        applyCommand(0, new Command.RaiseRulesVersion(RulesVersion.LATEST));
+        applyCommand(0, new Command.OpenSession(SESSION, "worker", 4));
+    }
+
+    @Test
+    void dividesLatencyByCauseAndSlotTimeByTarget() {
+        submitChange(0, "a", "x");
+        submitChange(0, "b", "x", "y");
+        fundBuild(0, "a");
+        fundBuild(10, "b");
+        finishBuild(30, 2, BuildResult.FAILED);
+        fundBuild(30, "b");
+        finishBuild(70, 3, BuildResult.PASSED);
+        finishBuild(150, 1, BuildResult.PASSED);
+
+        QueueStatistics statistics = reporter.computeStatistics();
+
+        assertThat(statistics.waitingTimes())
+                .filteredOn(time -> time.meanMs() > 0)
+                .map(time -> time.cause() + " " + time.meanMs())
+                .containsExactly("LANDING_BUILD 95", "DEPENDENCIES 40", "FAILED_BUILDS 10", "NO_BUILD 5");
+        assertThat(statistics.targetCosts()).containsExactly(new TargetCost("x", 2, 180), new TargetCost("y", 1, 30));
+    }
+
+    @Test
+    void countsTheChecksThatEndedInTheRange() {
+        submitChange(0, "a", "x");
+        for (long number = 1; number <= 400; number++) {
+            applyCommand(
+                    10 * number,
+                    new AttributionCommand.FundCheck(
+                            AttributionCheck.Purpose.BASELINE, List.of("x"), new ChangeId("a"), SESSION));
+            finishBuild(10 * number + 7, number, BuildResult.PASSED);
+        }
+
+        assertThat(reporter.computeStatistics().budgetUse())
+                .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 2_800));
+        assertThat(reporter.computeStatistics(new TimeRange(1_000, 3_000)).budgetUse())
+                .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 1_400));
+    }
+
+    @Test
+    void readsARangeBeforeTheCachedChangesAndSamplesALongOne() {
+        for (long number = 1; number <= 6_000; number++) {
+            submitChange(10 * number, "c" + number, "x");
+            fundBuild(10 * number, "c" + number);
+            finishBuild(10 * number + 5, number, BuildResult.PASSED);
+        }
+
+        assertThat(reporter.computeStatistics(new TimeRange(100, 200)).targetCosts())
+                .containsExactly(new TargetCost("x", 10, 50));
+        QueueStatistics all = reporter.computeStatistics(new TimeRange(0, Long.MAX_VALUE));
+        assertThat(all.sampleSize()).isEqualTo(RecentOutcomes.MAX_COUNT);
+        assertThat(all.latency().landedCount()).isEqualTo(6_000);
+        assertThat(all.targetCosts()).containsExactly(new TargetCost("x", 6_000, 30_000));
+    }
+
+    private void submitChange(long timeMs, String id, String... targets) {
+        ChangeSpec spec = new ChangeSpec(new ChangeId(id), "author", "", List.of(targets), 1, null);
+        applyCommand(
+                timeMs,
+                new Command.SubmitChange(new Submission(spec, new Payload("test", "", List.of()), "author", "")));
+    }
+
+    private void fundBuild(long timeMs, String id) {
+        applyCommand(timeMs, new Command.FundBuild(new ChangeId(id), BuildKind.SPECULATIVE, List.of()));
+    }
+
+    private void finishBuild(long timeMs, long number, BuildResult result) {
+        applyCommand(timeMs, new Command.FinishBuild(new BuildId(number), SESSION, BuildReport.of(result)));
+    }
+
+    private void applyCommand(long timeMs, Command command) {
+        assertThat(service.applyCommand(timeMs, command)).isEmpty();
+    }
+}
