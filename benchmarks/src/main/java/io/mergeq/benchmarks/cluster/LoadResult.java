@@ -24,6 +24,7 @@ record LoadResult(
         double eventsPerSecond,
         QueueSummary finalQueue,
         List<String> coordinatorUsage,
+        List<String> commandTimes,
         long workerResidentMib) {
 
     void writeSamples(Path file) throws IOException {
@@ -49,6 +50,7 @@ record LoadResult(
                 eventsPerSecond,
                 finalQueue.pendingCount(),
                 finalQueue.runningBuildCount());
+        commandTimes.forEach(System.out::println);
         coordinatorUsage.forEach(System.out::println);
         System.out.println("largest worker: peak resident " + workerResidentMib + " MiB");
     }

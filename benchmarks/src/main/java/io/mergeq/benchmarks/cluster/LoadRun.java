@@ -51,12 +51,15 @@ final class LoadRun {
         CompletableFuture<List<NodeUsage>> initialUsage = CompletableFuture.supplyAsync(
                 () -> coordinators.stream().map(NodeUsage::read).toList(),
                 CompletableFuture.delayedExecutor(load.warmupS, TimeUnit.SECONDS));
+        CompletableFuture<CommandTimes> initialCommandTimes = initialUsage.thenApply(
+                unused -> CommandTimes.readMetrics(cluster.loadClientConfig().urls()));
         double startS = System.currentTimeMillis() / 1000.0 + load.warmupS;
 
         Latencies acknowledgement = submitter.sendRequests(steps, load.warmupS);
 
         List<String> usage =
                 initialUsage.join().stream().map(NodeUsage::describeUsageSince).toList();
+        List<String> commandTimes = initialCommandTimes.join().describeCommandsSince();
         QueueSummary queue = followerClient.getQueueSummary();
         List<EventFollower.ReceivedEntry> entries = follower.finishLog().stream()
                 .filter(received ->
@@ -72,6 +75,7 @@ final class LoadRun {
                 (double) entries.size() / load.durationS,
                 queue,
                 usage,
+                commandTimes,
                 workers.stream()
                         .map(NodeUsage::read)
                         .mapToLong(NodeUsage::peakResidentMib)

@@ -47,6 +47,7 @@ public final class QueueReplica {
     private final SuspicionTimers suspicionTimers;
     private final CompletableFuture<Long> readySequence = new CompletableFuture<>();
     private final StateDigests digests = new StateDigests();
+    private final CommandMetrics commandMetrics = new CommandMetrics();
     private Listener listener = new Listener() {};
     private @Nullable Long leaderTerm;
     private @Nullable ReadReplica readReplica;
@@ -74,7 +75,8 @@ public final class QueueReplica {
             clock.observeTime(entry.timeMs());
             suspicionTimers.observeEntry(committed.index(), committed.term(), entry.suspicionBlocksRenewal());
             long previousTimeMs = store.getView().getTimeMs();
-            List<Transition> transitions = store.applyEntry(entry, this::observeTransition);
+            List<Transition> transitions =
+                    store.applyEntry(entry, commandMetrics.timeCommands(entry.commands(), this::observeTransition));
             if (StateDigests.isDigestDue(previousTimeMs, store.getView().getTimeMs())) {
                 scheduleDigest(committed.index());
             }
@@ -130,6 +132,10 @@ public final class QueueReplica {
 
     StateDigests getDigests() {
         return digests;
+    }
+
+    CommandMetrics getCommandMetrics() {
+        return commandMetrics;
     }
 
     QueueStore getStore() {

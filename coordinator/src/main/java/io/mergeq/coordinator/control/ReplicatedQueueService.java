@@ -115,6 +115,7 @@ final class ReplicatedQueueService implements QueueService {
     @Override
     public void registerMeters(MeterRegistry registry) {
         replica.getPlanner().getMetrics().bindTo(registry);
+        replica.getCommandMetrics().bindTo(registry);
     }
 
     @Override
