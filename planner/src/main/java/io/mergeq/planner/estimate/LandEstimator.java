@@ -28,6 +28,7 @@ public final class LandEstimator {
     private final double[] landProbabilities;
     private final int trialCount;
     private final int[][] dependencies;
+    private final EmpiricalDistribution[] durations;
     private final boolean[] lands;
     private final long[] detectedAtMs;
     private final long[] resolvedAtMs;
@@ -43,6 +44,9 @@ public final class LandEstimator {
                 .map(node ->
                         node.dependencies().stream().mapToInt(Integer::intValue).toArray())
                 .toArray(int[][]::new);
+        durations = snapshot.nodes().stream()
+                .map(node -> model.getDurations(node.spec().targets().size()))
+                .toArray(EmpiricalDistribution[]::new);
         detectedAtMs = new long[lands.length];
         resolvedAtMs = new long[lands.length];
     }
@@ -102,11 +106,11 @@ public final class LandEstimator {
                 pathKnownAtMs = Math.max(pathKnownAtMs, detectedAtMs[dependency]);
             }
         }
-        detectedAtMs[index] = samplePassTimeMs(node, failedDependencies, pathKnownAtMs);
+        detectedAtMs[index] = samplePassTimeMs(node, index, failedDependencies, pathKnownAtMs);
         return Math.max(unblockedAtMs, detectedAtMs[index]);
     }
 
-    private long samplePassTimeMs(Node node, List<Integer> failedDependencies, long pathKnownAtMs) {
+    private long samplePassTimeMs(Node node, int index, List<Integer> failedDependencies, long pathKnownAtMs) {
         long startMs = Math.max(pathKnownAtMs, getFundingTimeMs(node));
         for (PathBuild path : node.paths()) {
             if (path.omittedDependencies().equals(failedDependencies)) {
@@ -117,7 +121,7 @@ public final class LandEstimator {
             }
         }
         int attemptCount = random.nextDouble() < model.flakeProbability ? 2 : 1;
-        return Math.max(nowMs, startMs + attemptCount * sampleDurationMs(node));
+        return Math.max(nowMs, startMs + attemptCount * sampleDurationMs(node, index));
     }
 
     private long sampleFailure(Node node, int index) {
@@ -126,19 +130,19 @@ public final class LandEstimator {
             long startMs = node.paths().isEmpty()
                     ? getFundingTimeMs(node)
                     : node.paths().get(0).fundedAtMs();
-            failedAtMs = Math.max(nowMs, startMs + sampleDurationMs(node));
+            failedAtMs = Math.max(nowMs, startMs + sampleDurationMs(node, index));
         }
         detectedAtMs[index] = failedAtMs;
         return failedAtMs;
     }
 
-    private long sampleDurationMs(Node node) {
+    private long sampleDurationMs(Node node, int index) {
         if (node.durationMs() != null) {
             return node.durationMs();
         }
         long elapsedMs =
                 node.paths().isEmpty() ? 0 : nowMs - node.paths().get(0).fundedAtMs();
-        return model.getDurations(node.spec().targets().size()).sampleValueMs(elapsedMs, random);
+        return durations[index].sampleValueMs(elapsedMs, random);
     }
 
     /** Returns the time by which all slots together have served the backlog. */

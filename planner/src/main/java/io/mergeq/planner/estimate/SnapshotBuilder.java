@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,9 @@ final class SnapshotBuilder {
     private final QueueView queue;
     private final Map<PendingChange, Selection> selections = new HashMap<>();
     private final Map<ChangeId, Integer> indexes = new HashMap<>();
+    /** The same as {@link #indexes}, for lookups that need not load and hash an id. */
+    private final IdentityHashMap<PendingChange, Integer> indexesByChange = new IdentityHashMap<>();
+
     private final List<Node> nodes = new ArrayList<>();
 
     /** The latest dependencies of a change, which tend to resolve last. */
@@ -52,6 +56,7 @@ final class SnapshotBuilder {
             Selection selection = selections.get(change);
             if (selection != null) {
                 indexes.put(change.getId(), nodes.size());
+                indexesByChange.put(change, nodes.size());
                 nodes.add(createNode(change, selection, Math.max(0, backlogCount)));
             }
             if (change.getRunningBuilds().isEmpty() && VerdictRules.findEligiblePass(change) == null) {
@@ -122,8 +127,6 @@ final class SnapshotBuilder {
     }
 
     private List<Integer> getIndexes(Stream<PendingChange> changes) {
-        return changes.map(change -> indexes.get(change.getId()))
-                .filter(Objects::nonNull)
-                .toList();
+        return changes.map(indexesByChange::get).filter(Objects::nonNull).toList();
     }
 }
