@@ -68,7 +68,7 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(MainlineEvent.ChangeHeld event) {
-        if (event.reason() == HoldReason.SUSPECTED) {
+        if (event.reason() == HoldReason.SUSPECTED || event.reason() == HoldReason.PREREQUISITE_HELD) {
             observer.observeSuspectHold(event.change());
         } else {
             observer.observeDeparture(event.change(), null);

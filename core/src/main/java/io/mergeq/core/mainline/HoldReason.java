@@ -15,5 +15,7 @@ public enum HoldReason {
     /** A direct push extended the build graph. The change is released at once, and then affects every target. */
     GRAPH_EXTENDED,
     /** The planner considers it unsound. It is released once the conflicting changes that preceded it have left the queue. */
-    SUSPECTED
+    SUSPECTED,
+    /** Its builds fail without an earlier change that was held. It is released behind that change. */
+    PREREQUISITE_HELD
 }

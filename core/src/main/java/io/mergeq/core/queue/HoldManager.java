@@ -102,7 +102,7 @@ public final class HoldManager {
     }
 
     private boolean isDueSuspect(PendingChange change) {
-        return change.holdReason == HoldReason.SUSPECTED
+        return (change.holdReason == HoldReason.SUSPECTED || change.holdReason == HoldReason.PREREQUISITE_HELD)
                 && !hasHeldParent(change)
                 && (hasUrgentMember(change) || !hasFormerDependency(change));
     }
@@ -124,6 +124,10 @@ public final class HoldManager {
     /** A held change keeps its rank. It waits for the stacks of earlier suspects too, which may hold its prerequisite. */
     private boolean hasFormerDependency(PendingChange suspect) {
         ChangeSpec spec = suspect.getSpec();
+        if (suspect.holdReason == HoldReason.PREREQUISITE_HELD) {
+            return PrerequisiteRule.streamHeldPredecessors(state, suspect)
+                    .anyMatch(other -> !spec.getSharedTargets(other.getSpec()).isEmpty());
+        }
         return state.graph.hasConflictingChangeAhead(suspect)
                 || state.mainline.heldChanges.values().stream()
                         .anyMatch(other -> isHeldOnlyByEarlierSuspects(other, suspect.getRank())
@@ -161,7 +165,7 @@ public final class HoldManager {
     private boolean isReleaseDue(PendingChange change) {
         return switch (Objects.requireNonNull(change.holdReason)) {
             case PARENT_HELD, GRAPH_EXTENDED -> true;
-            case REWRITE_CONFLICT, SUSPECTED -> false;
+            case REWRITE_CONFLICT, SUSPECTED, PREREQUISITE_HELD -> false;
             case MAINLINE_BROKEN ->
                 state.mainline.isVerified()
                         && !state.attribution.hasBreakageOn(change.getSpec().targets());

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -75,19 +74,6 @@ final class MoveManager {
             }
         }
         return affectedChanges;
-    }
-
-    /** Returns whether {@code change} may have failed only because it needs an earlier change that it was moved ahead of. */
-    static boolean mayLackPrerequisite(PendingChange change, Verdict verdict) {
-        if (!change.isPrioritized()
-                || !(verdict instanceof Verdict.Failed failed)
-                || failed.reason() != FailureReason.BUILD_FAILED) {
-            return false;
-        }
-        String target = Objects.requireNonNullElse(failed.target(), ChangeSpec.ALL_TARGETS);
-        return change.getDependents().stream()
-                .anyMatch(other -> other.getSequence() < change.getSequence()
-                        && other.getSpec().affectsTarget(target));
     }
 
     /** Clears the urgency of {@code root} and its stack descendants, so that they move back. */

@@ -17,6 +17,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.legacy.LegacyVerdicts;
+import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.QueueMode;
 import java.util.HashSet;
 import java.util.List;
@@ -181,16 +182,19 @@ public final class VerdictManager {
             if (state.mainline.intent != null) {
                 deferFailure(change, failed);
             }
-        } else if (isProposed && state.getFailureConfirmation(change).isConfirmed()) {
-            resolveChange(change, verdict);
-        } else {
+        } else if (!isProposed || !state.getFailureConfirmation(change).isConfirmed()) {
             deferFailure(change, failed);
+        } else if (PrerequisiteRule.mayLackPrerequisite(state, change, failed)) {
+            holds.holdChange(change, HoldReason.PREREQUISITE_HELD);
+        } else {
+            resolveChange(change, verdict);
         }
     }
 
-    /** Returns whether {@code change} moves back instead of failing, because it may need a change that it has passed. */
+    /** Returns whether {@code change} loses its priority instead of failing, because it may need an earlier change. */
     public boolean restoreOrderForPrerequisite(PendingChange change, Verdict.Failed failed) {
-        boolean mayLackPrerequisite = MoveManager.mayLackPrerequisite(change, failed);
+        boolean mayLackPrerequisite = (change.urgent || change.isPrioritized())
+                && PrerequisiteRule.mayLackPrerequisite(state, change, failed);
         if (mayLackPrerequisite) {
             moves.clearPriority(change);
         }

@@ -80,9 +80,6 @@ final class Head {
 
     int holdCount;
 
-    /** Whether the change was queued before this planner was built, so that some of its former dependencies are unknown. */
-    boolean predatesPlanner;
-
     /** Whether the errors of a failed build have pointed to this change. */
     boolean hinted;
 

@@ -52,15 +52,11 @@ final class QueueTracker implements QueueObserver {
     /** The changes that the current transition has moved. */
     private final Set<ChangeId> movedChanges = new HashSet<>();
 
-    /** The sequence of the first change whose arrival this planner observes. */
-    private final long firstObservedSequence;
-
     private long examinedCount;
 
     QueueTracker(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
         this.queue = queue;
         this.parameters = parameters;
-        this.firstObservedSequence = queue.getNextSequence();
         recentOutcomes.forEach(this::learnOutcome);
         this.model = new OutcomeModel(priors, parameters);
         this.window = new PlanningWindow(queue, graph, model);
@@ -253,7 +249,6 @@ final class QueueTracker implements QueueObserver {
         if (head.initialPassCount > 1) {
             belief.raiseIntermittentPrior(PassRequirement.MIN_IDLE_INTERMITTENT_PRIOR);
         }
-        head.predatesPlanner = change.getSequence() < firstObservedSequence;
         HeldSuspects.Entry hold = heldSuspects.findEntry(head.id);
         if (hold != null) {
             head.holdCount = hold.holdCount();

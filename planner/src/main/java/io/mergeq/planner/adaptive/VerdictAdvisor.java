@@ -72,14 +72,7 @@ final class VerdictAdvisor {
         if (head.change.isFailureDeferred()) {
             return HoldRule.isHoldDue(head, context, nowMs) ? new Command.HoldSuspect(head.id) : null;
         }
-        // Enough failures fail a change even if it is not rejectable, so the hold cannot wait for that.
-        boolean hasConfirmedFailure =
-                (head.rejectable || head.change.getConclusiveBuilds().size() > 2)
-                        && VerdictRules.findConfirmedFailure(head.change) != null;
-        if (hasConfirmedFailure && HoldRule.mayLackHeldPrerequisite(head, context)) {
-            return new Command.HoldSuspect(head.id);
-        }
-        if (head.rejectable && hasConfirmedFailure) {
+        if (head.rejectable && VerdictRules.findConfirmedFailure(head.change) != null) {
             if (!head.urgent && context.costs().hasSlack(head, nowMs) && isInInformativeBuild(head)) {
                 return null;
             }

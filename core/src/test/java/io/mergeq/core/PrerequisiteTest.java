@@ -1,0 +1,104 @@
+package io.mergeq.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.command.Command;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PrerequisiteTest {
+    private static final Command HOLD = new Command.HoldSuspect(new ChangeId("prerequisite"));
+
+    private final TestQueue queue = new TestQueue();
+
+    PrerequisiteTest() {
+        queue.submitChange("slow", "t");
+        queue.submitChange("prerequisite", "t", "u");
+        queue.advanceTime(1);
+        queue.submitChange("head", "u", "v");
+    }
+
+    @Test
+    void deferredFailureWaitsForAHeldPrerequisite() {
+        queue.applyCommand(HOLD);
+        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "u");
+        assertThat(getHead().isFailureDeferred()).isTrue();
+
+        queue.failChange("head");
+
+        assertThat(queue.findVerdict("head")).isNull();
+        assertThat(getHead().getHoldReason()).isEqualTo(HoldReason.PREREQUISITE_HELD);
+        List.of("slow", "prerequisite", "head").forEach(queue::landChange);
+    }
+
+    @Test
+    void returnsBehindItsPrerequisiteAfterAnyNumberOfHolds() {
+        queue.landChange("slow");
+        for (int holdCount = 0; holdCount < 10; holdCount++) {
+            queue.applyCommand(HOLD);
+            assertThat(queue.getDependencies("head")).isEmpty();
+
+            failHead("u");
+
+            assertThat(queue.getDependencies("head")).containsExactly("prerequisite");
+        }
+        List.of("prerequisite", "head").forEach(queue::landChange);
+    }
+
+    @Test
+    void urgentChangeLosesItsUrgencyAndWaits() {
+        queue.applyCommand(HOLD);
+        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("head"), true, "admin"));
+
+        failHead("u");
+        assertThat(getHead().isUrgent()).isFalse();
+        queue.failChange("head");
+
+        assertThat(getHead().getHoldReason()).isEqualTo(HoldReason.PREREQUISITE_HELD);
+        List.of("slow", "prerequisite", "head").forEach(queue::landChange);
+    }
+
+    @Test
+    void failsOnATargetThatTheHeldChangeDoesNotAffect() {
+        queue.applyCommand(HOLD);
+
+        failHead("v");
+
+        assertThat(queue.findFailureReason("head")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    @Test
+    void failsOnceTheHeldChangeIsCancelled() {
+        queue.applyCommand(HOLD);
+        failHead("u");
+
+        queue.cancelChange("prerequisite");
+        failHead("u");
+
+        assertThat(queue.findFailureReason("head")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    @Test
+    void earlierChangeDoesNotWaitForALaterOne() {
+        queue.applyCommand(new Command.HoldSuspect(new ChangeId("head")));
+
+        queue.runFailingBuilds("prerequisite", 2, "u");
+        queue.failChange("prerequisite");
+
+        assertThat(queue.findFailureReason("prerequisite")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    private void failHead(String target) {
+        queue.runFailingBuilds("head", 2, target);
+        queue.failChange("head");
+    }
+
+    private PendingChange getHead() {
+        return queue.getView().findUndecidedChange(new ChangeId("head"));
+    }
+}
