@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads the words and operators of a Bash script, and skips its comments and here-documents. */
+/** Reads the words and operators of a Bash script, and skips its comments and the text of its here-documents. */
 final class ShellScanner {
     private static final String METACHARACTERS = " \t\n;&|()<>";
     private static final Pattern BLANKS = Pattern.compile("(?:[ \t]|\\\\\n)*+(?:#[^\n]*)?");
@@ -19,13 +19,16 @@ final class ShellScanner {
     private final String text;
     private final Supplier<List<Statement>> statementParser;
 
-    /** Each matches the line that ends a here-document which starts after the current line. */
-    private final Queue<Pattern> hereDocumentEnds = new ArrayDeque<>();
+    /** The here-documents that start after the current line. */
+    private Queue<HereDocument> hereDocuments = new ArrayDeque<>();
 
     private List<Statement.Substitution> substitutions = new ArrayList<>();
     private int offset;
     private int tokenEnd;
     private boolean inBackquotes;
+
+    /** {@code end} matches the closing line. If {@code expands}, the body's substitutions join {@code commandSubstitutions}. */
+    private record HereDocument(Pattern end, boolean expands, List<Statement.Substitution> commandSubstitutions) {}
 
     /** {@code text} ends with a line feed. {@code statementParser} reads the content of a substitution from this scanner. */
     ShellScanner(String text, Supplier<List<Statement>> statementParser) {
@@ -86,15 +89,27 @@ final class ShellScanner {
         while (text.startsWith("\n", findTokenStart())) {
             found = true;
             offset++;
-            while (!hereDocumentEnds.isEmpty()) {
-                Matcher end = hereDocumentEnds.remove().matcher(text);
-                if (!end.find(offset)) {
-                    throw createSyntaxError("the here-document has no closing delimiter");
-                }
-                offset = end.end();
-            }
+            Queue<HereDocument> documents = hereDocuments;
+            hereDocuments = new ArrayDeque<>();
+            documents.forEach(this::readHereDocument);
         }
         return found;
+    }
+
+    private void readHereDocument(HereDocument document) {
+        Matcher end = document.end.matcher(text);
+        if (!end.find(offset)) {
+            throw createSyntaxError("the here-document has no closing delimiter");
+        }
+        int outerTokenEnd = tokenEnd;
+        List<Statement.Substitution> outerSubstitutions = substitutions;
+        substitutions = document.commandSubstitutions;
+        while (document.expands && offset < end.start()) {
+            skipExpansionOrCharacter();
+        }
+        substitutions = outerSubstitutions;
+        tokenEnd = outerTokenEnd;
+        offset = end.end();
     }
 
     boolean acceptRedirection() {
@@ -105,8 +120,9 @@ final class ShellScanner {
         String operator = text.substring(start, offset);
         String word = requireWord();
         if (operator.matches("\\d*<<-?")) {
-            String delimiter = Pattern.quote(word.replaceAll("['\"\\\\]", ""));
-            hereDocumentEnds.add(Pattern.compile("(?md)^" + (operator.endsWith("-") ? "\t*" : "") + delimiter + "\n"));
+            String delimiter = word.replaceAll("['\"\\\\]", "");
+            String end = "(?md)^" + (operator.endsWith("-") ? "\t*" : "") + Pattern.quote(delimiter) + "\n";
+            hereDocuments.add(new HereDocument(Pattern.compile(end), delimiter.equals(word), substitutions));
         }
         return true;
     }

@@ -43,7 +43,11 @@ public final class ShellScript {
     private final Map<Integer, String> prefixesByOffset = new HashMap<>();
     private final Map<Integer, String> suffixesByOffset = new HashMap<>();
 
-    private ShellScript() {}
+    private final String text;
+
+    private ShellScript(String text) {
+        this.text = text;
+    }
 
     /** Throws an {@link IllegalArgumentException} with the line and the fix if {@code command} is invalid or ambiguous. */
     public static String createScript(String command) {
@@ -52,12 +56,12 @@ public final class ShellScript {
         if (statements.isEmpty()) {
             throw new IllegalArgumentException("must contain a command, not only comments");
         }
-        ShellScript script = new ShellScript();
+        ShellScript script = new ShellScript(text);
         for (int index = 0; index < statements.size(); index++) {
             new AmbiguityCheck(text).checkStatement(statements.get(index), index == statements.size() - 1);
             script.editStatement(statements.get(index));
         }
-        return PRELUDE + script.applyEdits(text);
+        return PRELUDE + script.applyEdits();
     }
 
     private void editStatement(Statement statement) {
@@ -65,6 +69,11 @@ public final class ShellScript {
             Pipeline pipeline = statement.pipelines().get(index);
             if (!statement.condition() && index >= statement.findFirstUnhandledIndex()) {
                 pipeline.commands().forEach(this::editSubstitutions);
+            }
+            if (!statement.condition()) {
+                pipeline.commands()
+                        .forEach(command ->
+                                NestedScript.findScript(command, text).ifPresent(this::editNestedScript));
             }
             if (statement.condition() && pipeline.searchesCommandOutput()) {
                 // With pipefail, "if lint | grep -q error" would be false whenever lint reports an error.
@@ -80,6 +89,24 @@ public final class ShellScript {
             wrapRange(statement.end(), statement.end(), "", " mergeq_jobs[$!]=$BASHPID; ");
         } else if (!statement.condition()) {
             editAndOperators(statement);
+        }
+    }
+
+    private void editNestedScript(NestedScript nested) {
+        ShellScript script = new ShellScript(nested.text());
+        List<Statement> statements = ShellParser.parseScript(nested.text());
+        for (int index = 0; index < statements.size(); index++) {
+            Statement statement = statements.get(index);
+            new AmbiguityCheck(nested.text())
+                    .checkStatement(statement, index == statements.size() - 1 && !statement.isBackground());
+            script.editStatement(statement);
+        }
+        if (nested.startsShell()) {
+            script.wrapRange(0, 0, "set -o posix; " + PRELUDE, "");
+        }
+        for (int offset = 0; offset < nested.text().length(); offset++) {
+            int outerOffset = nested.outerOffsets().get(offset);
+            wrapRange(outerOffset, outerOffset, nested.escapeText(script.getInsertion(offset)), "");
         }
     }
 
@@ -141,12 +168,14 @@ public final class ShellScript {
         suffixesByOffset.merge(end, suffix, String::concat);
     }
 
-    private String applyEdits(String text) {
+    private String getInsertion(int offset) {
+        return suffixesByOffset.getOrDefault(offset, "") + prefixesByOffset.getOrDefault(offset, "");
+    }
+
+    private String applyEdits() {
         StringBuilder result = new StringBuilder();
         for (int offset = 0; offset < text.length(); offset++) {
-            result.append(suffixesByOffset.getOrDefault(offset, ""))
-                    .append(prefixesByOffset.getOrDefault(offset, ""))
-                    .append(text.charAt(offset));
+            result.append(getInsertion(offset)).append(text.charAt(offset));
         }
         return result.toString();
     }
