@@ -108,16 +108,23 @@ class RemoteFaultTest {
         assertRecovers();
     }
 
-    @Test
-    void failsChangeAlthoughHookAlsoDeclinesEmptyCommits() throws IOException {
+    @ParameterizedTest
+    @CsvSource({
+        "the commit is empty, y/d holds a secret",
+        "the commit is empty, y/ is temporarily frozen",
+        "policy violation, policy violation",
+        "not allowed to push, not allowed to push"
+    })
+    void failsChangeAlthoughHookAlsoDeclinesEmptyCommits(String emptyMessage, String message) throws IOException {
         queue.remote.installHook("update", """
                 [ $1 = refs/heads/main ] || exit 0
-                if git diff --quiet $2 $3; then echo 'the commit is empty'; exit 1; fi
-                if git cat-file -e $3:y/d 2>/dev/null; then echo 'y/d holds a secret'; exit 1; fi
-                """);
+                if git diff --quiet $2 $3; then echo '%s'; exit 1; fi
+                if git cat-file -e $3:y/d 2>/dev/null; then echo '%s'; exit 1; fi
+                """.formatted(emptyMessage, message));
         queue.runLander();
 
-        queue.assertFailed("d", FailureReason.PUSH_REJECTED, "y/d holds a secret");
+        queue.assertLanded("a", "b", "c", "e");
+        queue.assertFailed("d", FailureReason.PUSH_REJECTED, message);
     }
 
     @Test

@@ -15,20 +15,22 @@ import java.util.regex.Pattern;
 /**
  * Finds out whether a hook declined a landing for its commits, or declines every update of the branch.
  *
- * <p>It pushes a commit that changes nothing and repeats the author and message of the tip. The same atomic push creates
- * two refs that cannot both exist, so the remote runs its hooks and then updates nothing.
+ * <p>It pushes a probe commit that repeats the author and message of the tip. The probe changes nothing or, if a hook declines
+ * that, adds one empty file. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
+ * updates nothing.
  */
 final class HookCheck {
     private static final String CONFLICTING_REF = "refs/mergeq/hook-check";
+    private static final String PROBE_FILE = "mergeq-hook-check.txt";
 
     /** Matches commit ids, request ids, counts and times, which differ between two refusals for one cause. */
     private static final Pattern VARIABLE_WORD = Pattern.compile("\\b([0-9a-fA-F]{4,}|\\w*\\d\\w*)\\b");
 
     /**
-     * Whether each further push has the landing's commits or the empty one. A token bucket at a steady rate of pushes cannot
+     * Whether each further push has the landing's commits or the probe. A token bucket at a steady rate of pushes cannot
      * both accept two in a row and decline two in a row.
      */
-    private static final List<Boolean> PUSHES_LANDING = List.of(false, true, true, false);
+    private static final List<Boolean> PUSHES_LANDING = List.of(false, true, true, false, false, false);
 
     private final Mirror mirror;
     private final CommitWriter writer;
@@ -40,20 +42,21 @@ final class HookCheck {
 
     /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
     boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
-        List<String> tip = mirror.getGit()
-                .runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
-                .splitFields();
-        String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
-        String commit =
-                writer.writeCommit(tip.get(0), List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+        String commit = writeProbe(intent, /* addsFile= */ false);
         PushRefusal check = runHooks(commit, branchRef);
+        boolean suggestsOutage = namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit());
+        boolean needsAcceptedProbe = suggestsOutage || isSameRefusal(check, refusal);
+        if (needsAcceptedProbe && check.isDeclinedByHook()) {
+            commit = writeProbe(intent, /* addsFile= */ true);
+            check = runHooks(commit, branchRef);
+        }
         if (!check.isRejectedByRemote() || namesGeneralCause(check, commit + "^!") || isSameRefusal(check, refusal)) {
             return false;
         }
-        if (!namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit())) {
+        if (!needsAcceptedProbe) {
             return true;
         }
-        // The wording suggests a rate limit, which would accept and decline pushes whatever their commits are.
+        // A rate limit would accept and decline pushes whatever their commits are.
         boolean followsCommits = !check.isDeclinedByHook();
         for (int index = 0; followsCommits && index < PUSHES_LANDING.size(); index++) {
             followsCommits = PUSHES_LANDING.get(index)
@@ -61,6 +64,24 @@ final class HookCheck {
                     : isSameRefusal(runHooks(commit, branchRef), check);
         }
         return followsCommits;
+    }
+
+    private String writeProbe(LandingIntent intent, boolean addsFile) throws GitException {
+        Git git = mirror.getGit();
+        List<String> tip = git.runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
+                .splitFields();
+        String tree = addsFile ? addProbeFile(git, tip.get(0)) : tip.get(0);
+        String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
+        return writer.writeCommit(tree, List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+    }
+
+    /** Quoted names are ASCII, so one that is not UTF-8 keeps its bytes. */
+    private static String addProbeFile(Git git, String tree) throws GitException {
+        String blob = git.runWithInput("", "hash-object", "-w", "--stdin").getFirstLine();
+        String entries =
+                git.runCommand("-c", "core.quotePath=true", "ls-tree", tree).output();
+        return git.runWithInput(entries + "100644 blob " + blob + "\t" + PROBE_FILE + "\n", "mktree")
+                .getFirstLine();
     }
 
     private PushRefusal runHooks(String commit, String branchRef) throws GitException {
