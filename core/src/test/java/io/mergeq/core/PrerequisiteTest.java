@@ -26,10 +26,8 @@ class PrerequisiteTest {
     @Test
     void deferredFailureWaitsForAHeldPrerequisite() {
         queue.applyCommand(HOLD);
-        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "u");
-        assertThat(getHead().isFailureDeferred()).isTrue();
 
-        queue.failChange("head");
+        queue.runFailingBuilds("head", VerdictRules.MAX_MATCHING_FAILURES, "u");
 
         assertThat(queue.findVerdict("head")).isNull();
         assertThat(getHead().getHoldReason()).isEqualTo(HoldReason.PREREQUISITE_HELD);

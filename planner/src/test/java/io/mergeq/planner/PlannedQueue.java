@@ -150,7 +150,7 @@ public final class PlannedQueue {
 
     public void finishPlannedBuilds(String id, Consumer<Build> finisher) {
         for (runRoundsUntilIdle(); getChange(id) != null; runRoundsUntilIdle()) {
-            assertThat(getChange(id).getBuildRecords()).hasSizeLessThan(20);
+            assertThat(getChange(id).getBuildRecords()).hasSizeLessThan(30);
             finisher.accept(getChange(id).getRunningBuilds().get(0));
         }
     }

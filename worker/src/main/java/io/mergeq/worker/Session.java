@@ -6,7 +6,6 @@ import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
-import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Session {
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
-    private static final BuildReport SHUTDOWN_REPORT =
-            new BuildReport(BuildResult.CANCELLED, List.of(), "the worker shut down");
 
     private final SessionId id;
     private final EventLoop loop;
@@ -121,8 +118,8 @@ final class Session {
     private void handleReport(WorkerMessage.ReportBuild report) {
         boolean aborted = shuttingDown && report.report().result() == BuildResult.LOST;
         boolean isLast = (shuttingDown || endsWithNextReport) && !builds.hasRunningBuilds();
-        sender.accept(
-                new WorkerMessage.ReportBuild(id, report.build(), aborted ? SHUTDOWN_REPORT : report.report(), isLast));
+        sender.accept(new WorkerMessage.ReportBuild(
+                id, report.build(), aborted ? BuildReport.WORKER_SHUTDOWN : report.report(), isLast));
         if (isLast && !ending) {
             shutDown();
         } else {

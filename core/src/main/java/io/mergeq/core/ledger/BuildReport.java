@@ -22,6 +22,10 @@ public record BuildReport(
     /** Further hints are dropped. This limit and the next are part of rules version 3. */
     public static final int MAX_HINT_COUNT = 8;
 
+    /** The report of a build that its worker's shutdown aborted. It is stored as lost, with the same message. */
+    public static final BuildReport WORKER_SHUTDOWN =
+            new BuildReport(BuildResult.CANCELLED, List.of(), "the worker shut down");
+
     private static final int MAX_HINT_LENGTH = 200;
 
     public BuildReport {

@@ -10,6 +10,7 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.planner.Planner;
 import java.util.HashMap;
@@ -43,8 +44,10 @@ public final class FailureAttribution {
                 observeFunding(Objects.requireNonNull(
                         queue.getLedger().findChargedBuild(funded.build().id())));
             } else if (event instanceof QueueEvent.BuildFinished finished) {
-                observeResult(Objects.requireNonNull(
-                        chargedBuilds.remove(finished.build().id())));
+                observeResult(
+                        finished.report(),
+                        Objects.requireNonNull(
+                                chargedBuilds.remove(finished.build().id())));
             } else {
                 monitors.forEach(monitor -> monitor.observeEvent(event));
             }
@@ -98,11 +101,12 @@ public final class FailureAttribution {
         monitors.forEach(monitor -> monitor.observeFunding(build));
     }
 
-    /** A build that is lost with its session, or after a cancel request, says nothing about the cause of other failures. */
-    private void observeResult(Build build) {
+    /** A build that is lost with its session, by a shutdown or after a cancel request says nothing about other failures. */
+    private void observeResult(BuildReport report, Build build) {
         BuildRecord record = build.getRecord();
         boolean isWorkerError = record.result() == BuildResult.LOST
                 && record.cancelReason() == null
+                && !report.message().equals(BuildReport.WORKER_SHUTDOWN.message())
                 && queue.getLedger().findSession(record.spec().session()) != null;
         BuildFailure failure = isWorkerError || BuildFailure.hasFailedCommand(build) ? BuildFailure.of(build) : null;
         monitors.forEach(monitor -> monitor.observeResult(build, failure));

@@ -28,7 +28,14 @@ import org.jspecify.annotations.Nullable;
  * funded after them passes on it, which {@link RecoveryChecks} keeps trying.
  */
 final class WorkerMonitor implements Monitor {
-    private static final int QUARANTINE_SCORE = 5;
+    private static final int MIN_QUARANTINE_SCORE = 5;
+    private static final int MAX_QUARANTINE_SCORE = 15;
+
+    /** The tolerated probability that the builds after a pass quarantine a healthy worker. */
+    private static final double FALSE_QUARANTINE_PROBABILITY = 1e-6;
+
+    private static final int PRIOR_PASS_COUNT = 20;
+    private static final int RATE_WINDOW_PASSES = 500;
 
     /** The points for an infrastructure error, and for a failure of a path that then passes on another worker. */
     private static final int WORKER_ERROR_POINTS = 2;
@@ -57,6 +64,11 @@ final class WorkerMonitor implements Monitor {
 
     private boolean mayDiscard = true;
 
+    /** The mean score of a worker at its passes, which defects and flakes cause. */
+    private double meanHealthyScore;
+
+    private long passCount = PRIOR_PASS_COUNT;
+
     WorkerMonitor(QueueView queue, FailureIndex failures) {
         this.queue = queue;
         this.attribution = queue.getAttribution();
@@ -73,7 +85,7 @@ final class WorkerMonitor implements Monitor {
         if (failure != null) {
             addFailure(failure);
         } else if (build.getRecord().result() == BuildResult.PASSED) {
-            clearStreak(build.getSpec().workerName());
+            recordPass(build.getSpec().workerName());
             BuildFailure.listFailures(build.getHead()).stream()
                     .filter(earlier ->
                             isAfterLastPass(earlier) && earlier.build().hasSamePath(build))
@@ -148,7 +160,9 @@ final class WorkerMonitor implements Monitor {
             Streak streak = streaks.computeIfAbsent(name, unused -> new Streak());
             int pointCount = BuildFailure.hasFailedCommand(failure.build()) ? 1 : WORKER_ERROR_POINTS;
             addPoints(
-                    streak, failure, streak.score < QUARANTINE_SCORE && addSuspects(streak, failure) ? pointCount : 0);
+                    streak,
+                    failure,
+                    streak.score < MAX_QUARANTINE_SCORE && addSuspects(streak, failure) ? pointCount : 0);
         }
     }
 
@@ -161,7 +175,7 @@ final class WorkerMonitor implements Monitor {
     private void addContradiction(BuildFailure failure) {
         Streak streak = streaks.get(failure.getWorkerName());
         if (streak != null
-                && streak.contradictedBuilds.size() < QUARANTINE_SCORE
+                && streak.contradictedBuilds.size() < MAX_QUARANTINE_SCORE
                 && streak.contradictedBuilds.add(failure.getId())) {
             addPoints(streak, failure, WORKER_ERROR_POINTS);
         }
@@ -170,9 +184,23 @@ final class WorkerMonitor implements Monitor {
     /** A test of the worker repeats the build of a change, so the failure of a check only adds its points. */
     private void addPoints(Streak streak, BuildFailure failure, int pointCount) {
         streak.score += pointCount;
-        if (streak.score >= QUARANTINE_SCORE && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
+        if (streak.score >= computeQuarantineScore() && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
             candidates.put(failure.getWorkerName(), failure);
         }
+    }
+
+    /** Assumes that the score of a healthy worker has a geometric distribution. */
+    private double computeQuarantineScore() {
+        double pointProbability = meanHealthyScore / (1 + meanHealthyScore);
+        double score = Math.log(FALSE_QUARANTINE_PROBABILITY) / Math.log(pointProbability);
+        return Math.max(MIN_QUARANTINE_SCORE, Math.min(MAX_QUARANTINE_SCORE, score));
+    }
+
+    private void recordPass(String workerName) {
+        Streak streak = streaks.get(workerName);
+        int score = streak == null ? 0 : streak.score;
+        meanHealthyScore += (score - meanHealthyScore) / Math.min(++passCount, RATE_WINDOW_PASSES);
+        clearStreak(workerName);
     }
 
     private void clearStreak(String workerName) {

@@ -182,12 +182,6 @@ public final class ChangeBelief {
         return prerequisiteSuspicion == null ? 0 : prerequisiteSuspicion.prerequisiteProbability;
     }
 
-    /** Like {@link #findFailingTarget}, but also where the change is sound and fails only without a prerequisite. */
-    public @Nullable String findSuspectedTarget() {
-        Suspicion suspicion = getPrerequisiteProbability() > attributedRisk ? prerequisiteSuspicion : mainSuspicion;
-        return suspicion == null || suspicion.group.target == null ? null : suspicion.group.target.name;
-    }
-
     public ConflictEstimate estimateConflict() {
         return retainEvidence().estimateConflict();
     }

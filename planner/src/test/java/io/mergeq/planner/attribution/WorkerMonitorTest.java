@@ -1,0 +1,93 @@
+package io.mergeq.planner.attribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.Transition;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorkerMonitorTest {
+    private static final List<String> WORKERS = List.of("first", "second", "third");
+    private static final BuildReport FAILURE = BuildReport.of(BuildResult.FAILED);
+    private static final BuildReport PASS = BuildReport.of(BuildResult.PASSED);
+
+    private final QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
+    private final FailureAttribution attribution = new FailureAttribution(machine.getView());
+    private final List<Command> proposals = new ArrayList<>();
+
+    WorkerMonitorTest() {
+        applyCommand(new Command.InitializeQueue(3));
+        WORKERS.forEach(name -> applyCommand(new Command.OpenSession(new SessionId(name), name, 1)));
+    }
+
+    @Test
+    void quarantinesAfterFiveFailuresWhereFailuresAreRare() {
+        IntStream.range(0, 5).forEach(index -> runBuild("first", FAILURE));
+
+        assertThat(proposals).hasAtLeastOneElementOfType(AttributionCommand.QuarantineWorker.class);
+    }
+
+    @Test
+    void quarantinesOnlyABrokenWorkerWhereFailuresAreFrequent() {
+        Random random = new Random(1);
+        for (int index = 0; index < 5_000; index++) {
+            runBuild(WORKERS.get(index % WORKERS.size()), random.nextInt(4) == 0 ? FAILURE : PASS);
+        }
+        assertThat(proposals).noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
+
+        IntStream.range(0, 15).forEach(index -> runBuild("first", FAILURE));
+
+        assertThat(proposals).hasAtLeastOneElementOfType(AttributionCommand.QuarantineWorker.class);
+    }
+
+    @Test
+    void shutdownsOfWorkersCauseNoQuarantineAndNoOutage() {
+        WORKERS.forEach(name -> IntStream.range(0, 20).forEach(index -> runBuild(name, BuildReport.WORKER_SHUTDOWN)));
+
+        assertThat(proposals)
+                .noneMatch(AttributionCommand.SetOutage.class::isInstance)
+                .noneMatch(AttributionCommand.QuarantineWorker.class::isInstance);
+    }
+
+    /** Builds a new change with a target of its own. */
+    private void runBuild(String workerName, BuildReport report) {
+        ChangeId id = new ChangeId("c" + machine.getView().getNextSequence());
+        applyCommand(new Command.SubmitChange(new Submission(
+                new ChangeSpec(id, "author", "", List.of(id.value()), 1, null),
+                new Payload("test", "", List.of()),
+                "author",
+                id.value())));
+        WORKERS.forEach(name -> applyCommand(new Command.SetWorkerDrained(name, !name.equals(workerName), "admin")));
+        applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
+        WORKERS.forEach(name -> applyCommand(new Command.SetWorkerDrained(name, false, "admin")));
+        applyCommand(new Command.FinishBuild(
+                new BuildId(machine.getView().getLastBuildId()), new SessionId(workerName), report));
+        proposals.addAll(attribution.planRound(machine.getView().getTimeMs()));
+        if (!report.equals(PASS)) {
+            applyCommand(new Command.CancelChange(id, "author", true));
+        }
+        machine.applyCommand(machine.getView().getTimeMs() + 1_000, new Command.AdvanceTime());
+    }
+
+    private void applyCommand(Command command) {
+        Transition transition = machine.applyCommand(machine.getView().getTimeMs(), command);
+        assertThat(transition.rejection()).isNull();
+        attribution.observeTransition(transition);
+    }
+}
