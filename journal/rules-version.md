@@ -45,3 +45,8 @@ differed only in a final change's id in `unconfirmedChanges`. Moving the heurist
 | Keep the index's answer under version 2 | Not built. It replays a log exactly, but replicas of 0.4 could diverge until the version rises |
 | Count invalidated probes too | Not built. Release 0.3 counts one only until the first landing on its target, which the state does not record |
 | Only valid builds decide | Chosen. In a rolling upgrade, the state above can make a replica differ from the others, which the digest detects |
+
+No function of the stored state can equal a replica of 0.3 that never restarted. Two logs were applied to fa504c3. In one a head's probe
+precedes the landing of its first dependency, and in the other it follows. Then 32 lost builds evict the probe's record, and the head's
+failure is deferred. The two snapshots are equal, but the next landing ends the deferral in only one. The same `FundBuild` is then
+accepted by one and rejected by the other.
