@@ -67,6 +67,8 @@ The example's remaining loss is the length of one simulated check, for which eve
 - The timer for the end of an outage was set before the check that it times was funded. An idle queue resumed 7 minutes late.
 - On a cluster, 5 failing workers of 100 produced 12 failures in a row and one failed check, which then counted as an outage
   and lifted their quarantines again and again. An outage now needs a second failed check.
+- A fixed threshold of 5 points quarantined healthy workers where builds often fail, and so did builds that a shutdown aborted. The
+  threshold now follows the mean score of workers at their passes, up to 15, and a shutdown counts nothing.
 
 ## Intermittent defects
 

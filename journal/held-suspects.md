@@ -43,7 +43,11 @@ those holds off. The threshold was set back to 85% by hand, because one stuck su
   and the planner took that path for decided. Every held change was held again, and finally blocked the queue for a whole build. A probe
   of the change alone now starts at the release.
 - **Failing a change whose prerequisite was held.** The first fix relied on the planner's memory, and missed a new leader and a held
-  stack child. It now reads the queue, and a new leader holds any failing change that an earlier held one could explain.
+  stack child. The second read the queue, but the planner skipped it for a deferred failure and after six holds. The state machine now
+  applies one rule to moves and holds.
+- **A deadlock in that rule,** found by a second reader. A fix of a broken mainline that needed a suspect also waited for the changes that
+  were held for the breakage. One such change on all targets also kept every defective change from failing. Only the holds that suspects
+  cause count now, so a change can fail while an undeclared prerequisite is held for a broken mainline.
 - **Two deadlocks between held stacks,** found by a second reader. A suspect now waits for the whole stacks of earlier suspects.
 
 ## Not built

@@ -24,10 +24,11 @@ around them, and Bash still runs the result. A construct that it cannot parse is
   that reports failed jobs.
 - `{ while true; do echo y; done || accept; }` ended with status 141, because SIGPIPE ends the shell that runs a builtin. Each filter
   now has its own subshell.
+- `bash -c 'false; true'`, `eval` and substitutions in here-documents still hid failures. A script in one quoted argument is now parsed too.
 
 ## Limits
 
 - Three forms are refused, because the text does not say whether a failure is expected: `cmd && break`, `! cmd | grep x` and
   `{ a; b; } || c`.
 - An endless generator that is not a known filter runs until the build's timeout. That fails the mainline's check too, and hides nothing.
-- Script files, `eval`, traps and here-documents keep the shell's own rules.
+- Script files, computed scripts, `sh -c` and traps keep the shell's own rules.

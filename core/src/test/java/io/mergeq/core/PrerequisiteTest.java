@@ -2,7 +2,10 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
@@ -89,6 +92,25 @@ class PrerequisiteTest {
         queue.failChange("prerequisite");
 
         assertThat(queue.findFailureReason("prerequisite")).isEqualTo(FailureReason.BUILD_FAILED);
+    }
+
+    @Test
+    void fixDoesNotWaitForAChangeThatIsHeldForTheBreakage() {
+        queue.submitChange("fix", "u", "v");
+        queue.applyCommand(HOLD);
+        BuildSpec check = queue.fundCheck("head", "v");
+        queue.finishBuild(check, BuildResult.FAILED, "v");
+        queue.applyCommand(new AttributionCommand.DeclareMainlineFault(check.id(), true));
+        queue.applyCommand(new AttributionCommand.HoldForMainline(new ChangeId("head")));
+        for (int failureCount = 0; failureCount < 3; failureCount++) {
+            queue.finishBuild(queue.fundPath("fix"), BuildResult.FAILED, "u");
+            queue.finishBuild(queue.fundCheck("fix", "u"), BuildResult.PASSED);
+        }
+        queue.failChange("fix");
+        assertThat(queue.getView().findUndecidedChange(new ChangeId("fix")).getHoldReason())
+                .isEqualTo(HoldReason.PREREQUISITE_HELD);
+
+        List.of("slow", "prerequisite", "fix").forEach(queue::landChange);
     }
 
     private void failHead(String target) {

@@ -13,6 +13,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -150,7 +151,11 @@ public final class PlannedQueue {
 
     public void finishPlannedBuilds(String id, Consumer<Build> finisher) {
         for (runRoundsUntilIdle(); getChange(id) != null; runRoundsUntilIdle()) {
-            assertThat(getChange(id).getBuildRecords()).hasSizeLessThan(30);
+            // A hold invalidates the builds of a change, but keeps their records.
+            assertThat(getChange(id).getBuildRecords())
+                    .hasSizeLessThan(30)
+                    .filteredOn(record -> record.cancelReason() != CancelReason.INVALIDATED)
+                    .hasSizeLessThan(20);
             finisher.accept(getChange(id).getRunningBuilds().get(0));
         }
     }

@@ -5,16 +5,21 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.mainline.HoldReason;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * A change may need any conflicting change that was accepted before it, without declaring that. It must not fail while a move
- * or a hold keeps such a change out of its builds.
+ * or a suspect's hold keeps such a change out of its builds.
  */
 final class PrerequisiteRule {
     /** A change waits only for changes that precede it in this total order, so the waits have no cycle. */
     private static final Comparator<PendingChange> ACCEPTANCE_ORDER =
             Comparator.comparingLong(PendingChange::getAcceptedAtMs).thenComparingLong(PendingChange::getSequence);
+
+    /** Other holds last until somebody repairs the mainline, and the waiting change may be that fix. */
+    private static final Set<HoldReason> AWAITED_HOLDS =
+            Set.of(HoldReason.SUSPECTED, HoldReason.PREREQUISITE_HELD, HoldReason.PARENT_HELD);
 
     private PrerequisiteRule() {}
 
@@ -34,7 +39,7 @@ final class PrerequisiteRule {
                                 Objects::nonNull,
                                 member -> state.mainline.heldChanges.get(
                                         member.getSpec().parent()))
-                        .allMatch(member -> member.holdReason != HoldReason.REWRITE_CONFLICT
+                        .allMatch(member -> AWAITED_HOLDS.contains(member.holdReason)
                                 && ACCEPTANCE_ORDER.compare(member, change) < 0));
     }
 
