@@ -55,3 +55,8 @@ cause remains unknown: eight patterns of pauses and resets during a download sta
 One run of `fault-tests/run link-faults` on four shared cores passed all 25 trials and the checks of `mergeq verify`. In the 20 trials
 whose survivors stayed connected, both acknowledged a submission within 15 to 766 ms, mostly because the leadership had already moved. The
 other five needed an election, and took 1.6 to 1.7 s.
+
+## The final rules on separate machines
+Two clusters of three virtual machines ran eight trials each. In twelve, an end of the link lost its power 20 s after the link failed, and the survivors served within 0.6 s, which is the
+probe's resolution. In the other four, the third node led and died, the link was repaired, and an election took up to 2.5 s. All 14,076 submissions of the probe existed afterwards. The machines
+were released before the last few changes were final, so `mergeq verify` did not run. A third cluster lost a machine before the run and is not counted. No trial restarted the former leader.

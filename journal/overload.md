@@ -61,3 +61,38 @@ The verdicts of 5 to 9 ms in `failure-commands` were pauses of G1, which a coord
 This is not fixed. In the event log of one trial, the planner preempted 91 builds 16 ms after the failure and 18 more in its next round. It funded 90 after 58 ms and the last 18
 after 115 ms, although all slots were free after 93 ms. Release 0.2 refunds about 150 slots, and this version about 100. Solving failure groups
 takes 29% of the planner's samples in that benchmark, and the state machine 21%.
+
+Two runs of that benchmark once exceeded a limit of 90 s. A trial takes 2 to 4 s, and a complete run took 99 s on six idle cores, with no stall between
+its 30 trials. That explains the timeouts without a defect, although the logs of those two runs were not examined.
+
+## Halving the limit
+The limit restarted from half of the length that delayed the planner. `cluster-load --rate 1200 --warmup 35 --duration 15` ran alternately with release 0.2 on 16 cores,
+with seeds 231 to 233. It was not compared with the current rule in the same run.
+
+| | Halved limit | Release 0.2 |
+| --- | --- | --- |
+| Pending at the end | 7,971, 8,062, 8,242 | 20,018, 20,006, 20,140 |
+| Builds running at the end | 640, 729, 79 | 365, 0, 6 |
+| Builds started | 8,026, 15,878, 8,010 | 16,008, 7,989, 8,158 |
+| Events a second | 1,769, 1,842, 1,459 | 2,598, 2,102, 2,064 |
+| Refusal p50 (ms) | 1,246, 2,122, 2,639 | 107, 16, 17 |
+
+The queue stays at the budget, and the slots are still mostly empty. So the guess that the queue's length causes the bursts was wrong, and the rule was not adopted.
+In a profile at 600 a second on six cores, the coordinators spent 32% of their CPU time in the compilers, 19% in HTTP threads, 13% in the collector, 7% in the planner and 5% on the state thread.
+Each refusal still takes a linearizable read. Refusing before that read was not built, because a stale coordinator would refuse the retry of an accepted id.
+
+## Less inlining
+At 100 submissions a second on six cores, the compilers took 57% of the coordinators' CPU time after 35 s, the state thread 6% and the readers' copy 1.3%. Removing a copy of the
+queue can therefore gain little. These runs, side by side on 8 cores each, add `-XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`:
+
+| | Default | Less inlining |
+| --- | --- | --- |
+| Acknowledgement p99 (ms) | 78, 126, 107 | 64, 87, 96 |
+| The same in release 0.2 | 37, 36, 34 | 29, 31, 34 |
+| The leader's cores | 2.4, 2.2, 2.5 | 1.9, 1.8, 1.7 |
+
+The flags do not close the gap, and their cost in a fully compiled process was not measured. The launcher does not set them.
+
+## Commands in a running cluster
+The metric `command_seconds` shows what `failure-commands` missed: 8% of the `FailChange` commands without a cascade take over 2 ms. That benchmark's failed builds include no
+dependency. In the overload profile, over half of the command's samples are in `FailureConfirmation.isIsolatedFailure`, which searches the failed builds that include a change. This is not fixed.

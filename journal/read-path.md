@@ -47,3 +47,8 @@ A valid batch can still hold a million targets, so the tokens in flight are limi
 
 The first version left string lengths to the records' constructors. A long id at the end of such a batch was then refused only
 after 2.5 s on a busy machine.
+
+## Land estimates
+With 4,000 pages on six cores, explanations took 12% of the coordinators' CPU time, the HTTP and response threads 23%, the collector 15% and the compilers 33%. The state thread took 1%.
+A sixth of the explanations' time went to two hash lookups in inner loops, which now use an array and an identity map. The oldest page was afterwards 2.7, 2.8 and 2.6 s old, but that
+includes the three later changes above, and this one was not timed alone. A submission's p99 still rises by a factor of 1.7, 3.5 and 2.5. It is the fourth slowest of 300.
