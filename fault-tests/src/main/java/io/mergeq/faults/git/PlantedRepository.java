@@ -86,9 +86,20 @@ public record PlantedRepository(Path directory, List<PlantedBranch> branches) {
 
     /** Returns the input of {@code git fast-import} for one commit on the revision {@code parent}. */
     public static String formatCommit(String branch, @Nullable String parent, Map<String, String> files) {
-        StringBuilder command = new StringBuilder("commit refs/heads/" + branch + "\n")
-                .append("committer Test Author <author@example.com> 1700000000 +0000\n")
-                .append(formatData("Apply " + branch))
+        return formatCommit(
+                "refs/heads/" + branch,
+                "Test Author <author@example.com> 1700000000",
+                "Apply " + branch,
+                parent,
+                files);
+    }
+
+    /** Like {@link #formatCommit(String, String, Map)}, for any {@code ref}. {@code committer} has a name, an address and a time. */
+    public static String formatCommit(
+            String ref, String committer, String message, @Nullable String parent, Map<String, String> files) {
+        StringBuilder command = new StringBuilder("commit " + ref + "\n")
+                .append("committer " + committer + " +0000\n")
+                .append(formatData(message))
                 .append(parent == null ? "" : "from " + parent + "\n");
         files.forEach((path, content) -> command.append(
                 content.isEmpty() ? "D " + path + "\n" : "M 644 inline " + path + "\n" + formatData(content)));

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
+import io.mergeq.api.client.QueueClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The delays that the integration adds, as engineers see them. */
-record DelayReport(Deployment deployment) {
+record DelayReport(QueueClient client) {
     /** Nearest-rank quantiles of one kind of delay. */
     record Delay(String name, int sampleCount, long p50Ms, long p99Ms, long maxMs) {
         static Delay fromSamples(String name, Stream<Long> samplesMs) {
@@ -25,8 +26,7 @@ record DelayReport(Deployment deployment) {
         }
     }
 
-    List<Delay> computeDelays() {
-        List<TestPullRequest> pullRequests = deployment.getPullRequests();
+    List<Delay> computeDelays(List<TestPullRequest> pullRequests) {
         Map<String, Long> decisionTimesMs = new HashMap<>();
         return List.of(
                 Delay.fromSamples(
@@ -46,7 +46,7 @@ record DelayReport(Deployment deployment) {
         if (knownTimeMs != null) {
             return knownTimeMs;
         }
-        ChangeDetail change = deployment.getClient().getChange(id);
+        ChangeDetail change = client.getChange(id);
         long timeMs = Objects.requireNonNull(change.resolvedAtMs());
         for (BuildDetail build : change.builds()) {
             if (change.state() == ChangeState.LANDED

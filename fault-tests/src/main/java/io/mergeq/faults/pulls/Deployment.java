@@ -1,7 +1,5 @@
 package io.mergeq.faults.pulls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -12,7 +10,6 @@ import io.mergeq.cli.cluster.LocalCluster;
 import io.mergeq.cli.cluster.LocalNode;
 import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.cluster.Polling;
-import io.mergeq.cli.node.NodeRunner;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.LoopbackPorts;
 import io.mergeq.faults.FaultInjector;
@@ -35,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A code host and a cluster that is connected to it, both set up with the commands that an operator uses. */
 final class Deployment implements Closeable {
-    private static final String LAUNCHER = System.getProperty("mergeq.launcher", Programs.resolveInCheckout("mergeq"));
 
     private final Closer resources = Closer.create();
     private final ProcessTreeSampler sampler = new ProcessTreeSampler();
@@ -62,11 +58,15 @@ final class Deployment implements Closeable {
 
     /** Starts a cluster in {@code root} for the repository of {@code host}, and takes over closing that host. */
     Deployment(Path root, TestHost host, Settings settings) throws IOException {
+        this(root, host, new TestRepository(root.resolve("clone")), settings);
+    }
+
+    Deployment(Path root, TestHost host, TestRepository repository, Settings settings) throws IOException {
+        this.repository = repository;
         this.root = root;
         this.host = resources.register(host);
         this.timeout = Duration.ofMinutes(5).plus(settings.buildDuration().multipliedBy(20));
         try {
-            repository = new TestRepository(root.resolve("clone"));
             repository.runGit("push", host.getPushUrl(TestHost.WRITERS.get(0)), "main", "main:release");
             host.protectMainline();
             buildbot = settings.usesBuildbot() ? resources.register(startBuildbot(settings.budget())) : null;
@@ -130,11 +130,7 @@ final class Deployment implements Closeable {
     }
 
     List<String> listMainlineFiles() {
-        repository.runGit("fetch", host.getCloneUrl(), "HEAD");
-        return repository
-                .runGit("ls-tree", "-r", "--name-only", "FETCH_HEAD")
-                .lines()
-                .toList();
+        return repository.listRemoteFiles(host.getCloneUrl());
     }
 
     ClusterDirectory getClusterDirectory() {
@@ -176,6 +172,12 @@ final class Deployment implements Closeable {
 
     /** Ends the leader with SIGKILL, and starts it again after {@code outage}. */
     void killLeader(Duration outage) throws IOException, InterruptedException {
+        killLeader();
+        Thread.sleep(outage.toMillis());
+        runMergeq(List.of("cluster", "up"));
+    }
+
+    void killLeader() throws IOException {
         List<LocalNode> coordinators = LocalCluster.load(getClusterDirectory()).listNodes(NodeRole.COORDINATOR);
         waitUntil(
                 "a leader",
@@ -186,8 +188,6 @@ final class Deployment implements Closeable {
                         .flatMap(LocalNode::findProcess)
                         .map(ProcessHandle::destroyForcibly)
                         .orElse(false));
-        Thread.sleep(outage.toMillis());
-        runMergeq(List.of("cluster", "up"));
     }
 
     void waitUntil(String description, BooleanSupplier condition) {
@@ -196,14 +196,8 @@ final class Deployment implements Closeable {
 
     /** Runs a command on this cluster's directory, and returns its output. */
     String runMergeq(Iterable<String> arguments) {
-        ProcessBuilder builder = new ProcessBuilder(LAUNCHER);
-        arguments.forEach(builder.command()::add);
-        builder.command().add("--data-dir=" + getClusterDirectory().root());
-        builder.environment()
-                .put(
-                        NodeRunner.OWNER_PID_VARIABLE,
-                        Long.toString(ProcessHandle.current().pid()));
-        return new String(Programs.runProcess(builder, new byte[0]), UTF_8);
+        return Programs.runMergeq(Iterables.concat(
+                arguments, List.of("--data-dir=" + getClusterDirectory().root())));
     }
 
     @Override
@@ -224,7 +218,7 @@ final class Deployment implements Closeable {
                 root.resolve("buildbot.log"),
                 port,
                 "env",
-                "MERGEQ=" + LAUNCHER,
+                "MERGEQ=" + Programs.LAUNCHER,
                 Programs.resolveInCheckout("recipes/buildbot/start"),
                 root.resolve("buildbot").toString(),
                 Integer.toString(port),

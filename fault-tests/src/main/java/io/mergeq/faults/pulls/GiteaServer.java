@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,23 +38,34 @@ public final class GiteaServer implements TestHost {
     private static final String REPOSITORY_PATH = "/repos/" + REPOSITORY;
 
     private final Path directory;
-    private final String address;
+    private final URI url;
     private final ServerProcess process;
     private final JsonClient client;
 
     /** Starts a server with its files in {@code directory}, whose ancestors every user must be able to search. */
     public GiteaServer(Path directory, int port) throws IOException {
+        this(directory, createLoopbackUrl(port), Optional.empty());
+    }
+
+    /** Starts a server at {@code url}, for which {@code settingsFile} may override the settings of {@code tools/start-gitea}. */
+    GiteaServer(Path directory, URI url, Optional<Path> settingsFile) throws IOException {
+        int port = url.getPort();
         this.directory = Files.createDirectories(directory);
-        this.address = HostPort.LOOPBACK_HOST + ":" + port;
+        this.url = url;
         this.process = new ServerProcess(
                 directory.resolve("console.log"),
                 port,
                 Programs.resolveInCheckout("tools/start-gitea"),
                 directory.toString(),
-                Integer.toString(port));
+                Integer.toString(port),
+                settingsFile.map(file -> file.toAbsolutePath().toString()).orElse(""));
         String token = Files.readString(directory.resolve("admin-token")).strip();
-        this.client = new JsonClient("http://" + address + "/api/v1", () -> token);
+        this.client = new JsonClient(url + "/api/v1", () -> token);
         createRepository();
+    }
+
+    static URI createLoopbackUrl(int port) {
+        return URI.create("http://" + HostPort.LOOPBACK_HOST + ":" + port);
     }
 
     private void createRepository() throws IOException {
@@ -74,8 +87,7 @@ public final class GiteaServer implements TestHost {
         client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "monorepo", "default_branch", "main"));
         WRITERS.forEach(user -> setPermission(user, "write"));
         // Only a password can create a token.
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + address + "/api/v1/users/" + BOT + "/tokens"))
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + BOT + "/tokens"))
                 .header(
                         "Authorization",
                         "Basic " + Base64.getEncoder().encodeToString((BOT + ":" + PASSWORD).getBytes(UTF_8)))
@@ -124,12 +136,12 @@ public final class GiteaServer implements TestHost {
 
     @Override
     public String getCloneUrl() {
-        return "http://" + address + "/" + REPOSITORY + ".git";
+        return url + "/" + REPOSITORY + ".git";
     }
 
     @Override
     public String getPushUrl(String user) {
-        return "http://" + user + ":" + PASSWORD + "@" + address + "/"
+        return url.getScheme() + "://" + user + ":" + PASSWORD + "@" + url.getAuthority() + "/"
                 + (user.equals(CONTRIBUTOR) ? user + "/monorepo" : REPOSITORY) + ".git";
     }
 
@@ -166,6 +178,10 @@ public final class GiteaServer implements TestHost {
     /** Gitea runs git inside this transaction, so concurrent calls starve one another of SQLite's single write lock. */
     @Override
     public synchronized long openPullRequest(String user, String branch, String baseBranch, String title) {
+        return openConcurrentPullRequest(user, branch, baseBranch, title);
+    }
+
+    long openConcurrentPullRequest(String user, String branch, String baseBranch, String title) {
         String head = user.equals(CONTRIBUTOR) ? user + ":" + branch : branch;
         return sendAsUser(user, "POST", "/pulls", Map.of("head", head, "base", baseBranch, "title", title))
                 .required("number")
@@ -272,6 +288,18 @@ public final class GiteaServer implements TestHost {
                     directory.resolve("data/gitea-repositories/" + REPOSITORY + ".git/hooks/" + name),
                     PosixFilePermissions.fromString(enabled ? "rwxr-xr-x" : "rw-r--r--"));
         }
+    }
+
+    /** Packs the refs and objects, as Gitea's periodic maintenance does. */
+    void collectGarbage() {
+        client.sendJson("POST", "/admin/cron/git_gc_repos", null);
+    }
+
+    Set<Long> listMergedNumbers() {
+        return client.listPages(REPOSITORY_PATH + "/issues?type=pulls&state=closed&limit=50", 50, "").stream()
+                .filter(issue -> issue.at("/pull_request/merged").asBoolean())
+                .map(issue -> issue.path("number").asLong())
+                .collect(Collectors.toSet());
     }
 
     RequestLog readRequestLog() {

@@ -3,6 +3,7 @@ package io.mergeq.faults.pulls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Futures;
+import io.mergeq.cli.node.NodeRunner;
 import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import java.io.IOException;
@@ -13,7 +14,20 @@ import java.util.concurrent.FutureTask;
 
 /** Runs the programs of a test. */
 public final class Programs {
+    static final String LAUNCHER = System.getProperty("mergeq.launcher", resolveInCheckout("mergeq"));
+
     private Programs() {}
+
+    /** Runs mergeq, and returns its output. Nodes that it starts end with this JVM at the latest. */
+    static String runMergeq(Iterable<String> arguments) {
+        ProcessBuilder builder = new ProcessBuilder(LAUNCHER);
+        arguments.forEach(builder.command()::add);
+        builder.environment()
+                .put(
+                        NodeRunner.OWNER_PID_VARIABLE,
+                        Long.toString(ProcessHandle.current().pid()));
+        return new String(runProcess(builder, new byte[0]), UTF_8);
+    }
 
     /** Returns the path {@code relativePath} in the source tree. */
     public static String resolveInCheckout(String relativePath) {

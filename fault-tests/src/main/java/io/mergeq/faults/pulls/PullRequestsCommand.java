@@ -77,6 +77,11 @@ public final class PullRequestsCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Preconditions.checkArgument(
                 !usesGitHub || backlog.queuedCount == 0, "--queued cannot be combined with --github");
+        Preconditions.checkArgument(
+                backlog.giteaUrl.map(url -> url.getPort() > 0).orElse(true), "--gitea-url must have a port");
+        Preconditions.checkArgument(
+                backlog.idleDurationS > 0 && backlog.arrivalCount > 0 && backlog.setupThreadCount > 0,
+                "--idle-s, --arrivals and --setup-threads must be positive");
         Path root = Deployment.createDirectory();
         output.getErrorWriter()
                 .printf("Running with seed %d. After a failure, the files stay in %s%n", seed, root)
@@ -116,15 +121,18 @@ public final class PullRequestsCommand implements Callable<Integer> {
         int port = LoopbackPorts.findFreeRange(1);
         TestHost host = usesGitHub
                 ? new GitHubServer(root.resolve("github"), port)
-                : new GiteaServer(root.resolve("gitea"), port);
-        try (Deployment deployment = new Deployment(
-                root,
-                host,
-                new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of()))) {
+                : new GiteaServer(
+                        root.resolve("gitea"),
+                        backlog.giteaUrl.orElse(GiteaServer.createLoopbackUrl(port)),
+                        backlog.giteaSettingsFile);
+        Deployment.Settings settings =
+                new Deployment.Settings(seed, budget, Duration.ofSeconds(buildDurationS), !omitsBuildbot, List.of());
+        if (backlog.queuedCount > 0 && host instanceof GiteaServer gitea) {
+            return new BacklogSetup(root, gitea, backlog, settings, connectOptions, output.getErrorWriter())
+                    .runBenchmark(ratePerHour);
+        }
+        try (Deployment deployment = new Deployment(root, host, settings)) {
             deployment.connectHost(connectOptions.toArray(String[]::new));
-            if (backlog.queuedCount > 0 && host instanceof GiteaServer gitea) {
-                return new BacklogRun(deployment, gitea, backlog, ratePerHour, seed).runPhases();
-            }
             List<FaultInjector.Action> faults = List.of();
             if (faultIntervalS > 0) {
                 deployment.getWebhooks().setMode(WebhookProxy.Mode.FAULTY);
@@ -132,7 +140,10 @@ public final class PullRequestsCommand implements Callable<Integer> {
             }
             List<CheckResult> checks = new PullRequestRun(deployment, seed)
                     .runScenarios(scenarioCount, ratePerHour, faults, Duration.ofSeconds(faultIntervalS), budget);
-            return new Result(checks, new DelayReport(deployment).computeDelays(), List.of());
+            return new Result(
+                    checks,
+                    new DelayReport(deployment.getClient()).computeDelays(deployment.getPullRequests()),
+                    List.of());
         }
     }
 }

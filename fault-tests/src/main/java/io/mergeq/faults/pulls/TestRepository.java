@@ -4,8 +4,10 @@ import io.mergeq.faults.git.PlantedRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +41,43 @@ final class TestRepository {
     private final String initialCommit;
 
     TestRepository(Path directory) throws IOException {
+        this(
+                directory,
+                PlantedRepository.formatCommit(
+                        "main",
+                        null,
+                        Map.of(
+                                "check.sh",
+                                CHECK_SCRIPT,
+                                "build.sh",
+                                BUILD_SCRIPT,
+                                ".mergeq/targets.yaml",
+                                formatTargets(
+                                        IntStream.range(0, MODULE_COUNT)
+                                                .mapToObj(index -> "m" + index)
+                                                .toList(),
+                                        name -> name))));
+    }
+
+    /** Creates another repository, whose branch {@code main} results from the {@code commands} of git fast-import. */
+    TestRepository(Path directory, String commands) throws IOException {
         this.directory = Files.createDirectories(directory);
         Programs.runGit(directory, "init", "--initial-branch=unused");
-        String targets = IntStream.range(0, MODULE_COUNT)
-                .mapToObj(index -> "- {name: m%d, paths: [m%d]}\n".formatted(index, index))
+        importCommits(commands);
+        initialCommit = runGit("rev-parse", "refs/heads/main");
+    }
+
+    /** Returns a target graph without dependencies, in which {@code directory} maps each of {@code names} to its path. */
+    static String formatTargets(List<String> names, UnaryOperator<String> directory) {
+        return names.stream()
+                .map(name -> "- {name: %s, paths: [%s]}\n".formatted(name, directory.apply(name)))
                 .collect(Collectors.joining("", "format: mergeq-targets/1\ntargets:\n", ""));
-        initialCommit = createCommit(
-                "main",
-                null,
-                Map.of("check.sh", CHECK_SCRIPT, "build.sh", BUILD_SCRIPT, ".mergeq/targets.yaml", targets));
+    }
+
+    /** Returns the paths on the default branch of the repository at {@code url}. */
+    List<String> listRemoteFiles(String url) {
+        runGit("fetch", url, "HEAD");
+        return runGit("ls-tree", "-r", "--name-only", "FETCH_HEAD").lines().toList();
     }
 
     String getInitialCommit() {
