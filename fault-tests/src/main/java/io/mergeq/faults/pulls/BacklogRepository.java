@@ -95,7 +95,7 @@ final class BacklogRepository {
                 .toList();
     }
 
-    /** Pushes the old refs and all branches, opens their pull requests, and approves those of the workload. */
+    /** Creates the old refs and all branches, opens their pull requests, and approves those of the workload. */
     void openPullRequests() throws IOException, InterruptedException {
         StringBuilder commits = new StringBuilder();
         Queue<String> branches = new ConcurrentLinkedQueue<>();
@@ -105,6 +105,8 @@ final class BacklogRepository {
                     index % 10 == 0 ? "refs/tags/v" + index : "refs/pull/" + (FIRST_OLD_PULL_NUMBER + index) + "/head";
             commits.append(formatCommit(ref, AUTHOR, nowS - 60L * (options.refCount - index), Map.of()));
         }
+        server.importCommits(commits.toString());
+        commits.setLength(0);
         for (int index = 0; index < options.waitingCount + options.unlabelledCount; index++) {
             String branch = "unapproved" + index;
             branches.add(branch);
@@ -116,12 +118,7 @@ final class BacklogRepository {
                     "refs/heads/" + change.id(), change.author(), nowS - branches.size(), createFiles(change)));
         }
         repository.importCommits(commits.toString());
-        server.setHooksEnabled(false, "update", "pre-receive", "post-receive");
-        if (options.refCount > 0) {
-            repository.runGit("push", "--quiet", server.getPushUrl(AUTHOR), "refs/tags/*", "refs/pull/*");
-            server.collectGarbage();
-        }
-        server.setHooksEnabled(true, "post-receive");
+        server.setHooksEnabled(false, "update", "pre-receive");
         repository.runGit("push", "--quiet", server.getPushUrl(AUTHOR), "refs/heads/*");
         server.setHooksEnabled(false, "post-receive");
         server.collectGarbage();

@@ -285,9 +285,23 @@ public final class GiteaServer implements TestHost {
     void setHooksEnabled(boolean enabled, String... names) throws IOException {
         for (String name : names) {
             Files.setPosixFilePermissions(
-                    directory.resolve("data/gitea-repositories/" + REPOSITORY + ".git/hooks/" + name),
+                    getRepositoryDirectory().resolve("hooks/" + name),
                     PosixFilePermissions.fromString(enabled ? "rwxr-xr-x" : "rw-r--r--"));
         }
+    }
+
+    /** Runs the {@code commands} of git fast-import in the repository's files. A push takes quadratic time in its refs. */
+    void importCommits(String commands) {
+        Programs.runProgram(
+                getRepositoryDirectory(),
+                commands,
+                "sh",
+                "-c",
+                "git --git-dir=. fast-import --quiet && git --git-dir=. pack-refs --all && chown -R --reference=. .");
+    }
+
+    private Path getRepositoryDirectory() {
+        return directory.resolve("data/gitea-repositories/" + REPOSITORY + ".git");
     }
 
     /** Packs the refs and objects, as Gitea's periodic maintenance does. */
