@@ -52,15 +52,16 @@ final class BacklogRepository {
     private final GiteaServer server;
     private final BacklogWorkload workload;
     private final BacklogOptions options;
+    private final List<String> targets;
     private final Map<String, Long> numbersByBranch = new ConcurrentHashMap<>();
 
-    /** Creates the mainline in {@code directory}. Its files are empty, so that a worker's disk holds many checkouts. */
+    /** Creates a mainline with one file for each target in {@code directory}. */
     BacklogRepository(Path directory, GiteaServer server, BacklogWorkload workload, BacklogOptions options)
             throws IOException {
         this.server = server;
         this.workload = workload;
         this.options = options;
-        List<String> targets = workload.listChanges().stream()
+        this.targets = workload.listChanges().stream()
                 .flatMap(change -> change.targets().stream())
                 .distinct()
                 .toList();
@@ -72,13 +73,7 @@ final class BacklogRepository {
                                         change -> change.simulation().durationS()))),
                 ".mergeq/targets.yaml", TestRepository.formatTargets(targets, BacklogRepository::formatDirectory));
         this.repository = new TestRepository(
-                directory,
-                PlantedRepository.formatCommit("main", null, files).stripTrailing() + "\n"
-                        + IntStream.range(0, options.fileCount)
-                                .mapToObj(
-                                        index -> "M 644 inline " + formatDirectory(targets.get(index % targets.size()))
-                                                + "/source" + index + "\ndata 0\n")
-                                .collect(Collectors.joining()));
+                directory, addSourceFiles(PlantedRepository.formatCommit("main", null, files), targets.size()));
     }
 
     TestRepository getClone() {
@@ -95,7 +90,7 @@ final class BacklogRepository {
                 .toList();
     }
 
-    /** Creates the old refs and all branches, opens their pull requests, and approves those of the workload. */
+    /** Opens the pull requests, approves those of the workload, and then adds the old refs and the other files. */
     void openPullRequests() throws IOException, InterruptedException {
         StringBuilder commits = new StringBuilder();
         Queue<String> branches = new ConcurrentLinkedQueue<>();
@@ -105,7 +100,8 @@ final class BacklogRepository {
                     index % 10 == 0 ? "refs/tags/v" + index : "refs/pull/" + (FIRST_OLD_PULL_NUMBER + index) + "/head";
             commits.append(formatCommit(ref, AUTHOR, nowS - 60L * (options.refCount - index), Map.of()));
         }
-        server.importCommits(commits.toString());
+        String growthCommands =
+                commits + addSourceFiles(formatCommit("refs/heads/main", AUTHOR, nowS, Map.of()), options.fileCount);
         commits.setLength(0);
         for (int index = 0; index < options.waitingCount + options.unlabelledCount; index++) {
             String branch = "unapproved" + index;
@@ -130,6 +126,8 @@ final class BacklogRepository {
             }
             tasks.awaitTasks();
         }
+        // Gitea opens one pull request at a time, and needs about 2 s for each in the full repository.
+        server.importCommits(growthCommands);
         server.collectGarbage();
         server.setHooksEnabled(true, "update", "pre-receive", "post-receive");
     }
@@ -150,6 +148,14 @@ final class BacklogRepository {
             server.submitReview(number, REVIEWER, commit, true);
             server.setRequiredCheck(commit, true);
         }
+    }
+
+    /** Extends {@code commitCommand}. The files are empty, so that a worker's disk holds many checkouts. */
+    private String addSourceFiles(String commitCommand, int fileCount) {
+        return IntStream.range(0, fileCount)
+                .mapToObj(index -> "M 644 inline " + formatDirectory(targets.get(index % targets.size())) + "/source"
+                        + index + "\ndata 0\n")
+                .collect(Collectors.joining("", commitCommand.stripTrailing() + "\n", ""));
     }
 
     private long getNumber(String branch) {
