@@ -4,6 +4,7 @@ import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,6 +22,7 @@ final class ChangeSources {
     private final String mainlineCommit;
     private final List<BuildRequest.TreeChange> changes;
     private final List<Source> sources = new ArrayList<>();
+    private Map<GitChange, List<SquashedMessage.SourceCommit>> linearBranches = Map.of();
 
     /**
      * One change.
@@ -42,8 +44,18 @@ final class ChangeSources {
         this.changes = changes;
     }
 
-    Source getSource(int index) {
+    Source getSource(int index) throws GitException {
         while (sources.size() < Math.min(changes.size(), index + PREFETCH_COUNT)) {
+            if (sources.size() % LinearBranches.MAX_CHANGE_COUNT == 0 && changes.size() >= MIN_DISJOINT_MERGE_COUNT) {
+                linearBranches = LinearBranches.readBranches(
+                        git,
+                        mainlineCommit,
+                        changes.stream()
+                                .skip(sources.size())
+                                .limit(LinearBranches.MAX_CHANGE_COUNT)
+                                .map(change -> GitChange.fromPayload(change.payload()))
+                                .toList());
+            }
             sources.add(startReads(changes.get(sources.size())));
         }
         return sources.get(index);
@@ -62,6 +74,15 @@ final class ChangeSources {
         List<String> bases = Stream.concat(Stream.of(mainlineCommit), change.baseCommits().stream())
                 .distinct()
                 .toList();
+        List<SquashedMessage.SourceCommit> commits = linearBranches.get(change);
+        if (commits != null) {
+            return new Source(
+                    treeChange.id(),
+                    change,
+                    bases,
+                    () -> Optional.of(commits.get(0).parents()),
+                    () -> SquashedMessage.composeMessage(git, treeChange.id(), change, commits));
+        }
         return new Source(
                 treeChange.id(),
                 change,

@@ -1,6 +1,12 @@
 package io.mergeq.git;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.mergeq.core.ledger.BuildRequest;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,11 +16,28 @@ import org.jspecify.annotations.Nullable;
 public final class CloneRefs {
     private static final Pattern DEFAULT_BRANCH = Pattern.compile("(?m)^ref: refs/heads/(.*)\tHEAD$");
 
+    /** A listing of fewer tags is no larger than a small fetch. */
+    private static final int MIN_VERSIONED_TAG_COUNT = 100;
+
+    private static final Duration TAG_COUNT_MAX_AGE = Duration.ofMinutes(10);
+    private static final Duration MAX_COORDINATOR_CLOCK_SKEW = Duration.ofSeconds(10);
+
     private final Mirror mirror;
     private final ReentrantLock lock = new ReentrantLock();
-    private long fetchStartNs = System.nanoTime();
+    private long listingStartNs = System.nanoTime();
+    private String remoteTags = "";
+    private volatile long nextVersionReadNs = System.nanoTime();
     private volatile @Nullable String defaultBranch;
     private @Nullable LocalTags localTags;
+    private volatile @Nullable FetchedTags fetchedTags;
+
+    /** The result of the latest update, which started after {@code fundedAtMs} on the leader's clock. */
+    private record FetchedTags(int generation, String digest, long fundedAtMs) {
+        boolean coversVersion(TagVersion version) {
+            return digest.equals(version.digest())
+                    || version.listedAtMs() + MAX_COORDINATOR_CLOCK_SKEW.toMillis() < fundedAtMs;
+        }
+    }
 
     /** The mirror's tags, as lines of {@code packed-refs}, until a repair changes its {@code generation}. */
     private record LocalTags(int generation, String lines) {}
@@ -23,21 +46,60 @@ public final class CloneRefs {
         this.mirror = mirror;
     }
 
-    /** Makes the mirror's tags equal to the remote's. Concurrent calls share a fetch that starts after them. */
-    public void fetchRefs() throws GitException {
+    /** Returns the version of the remote's current tags, or nothing if it recently had few. */
+    public Optional<TagVersion> readTagVersion() throws GitException {
+        long requestNs = System.nanoTime();
+        if (requestNs - nextVersionReadNs < 0) {
+            return Optional.empty();
+        }
+        String lines = GitTask.runWithLock(lock, () -> listRemoteTags(requestNs));
+        if (lines.lines().count() < MIN_VERSIONED_TAG_COUNT) {
+            nextVersionReadNs = requestNs + TAG_COUNT_MAX_AGE.toNanos();
+            return Optional.empty();
+        }
+        return Optional.of(new TagVersion(computeDigest(lines), System.currentTimeMillis()));
+    }
+
+    /** Makes the mirror's tags equal to the remote's, unless they are as recent as the {@link TagVersion} of the head of {@code request}. */
+    public void fetchRefs(BuildRequest request) throws GitException {
+        TagVersion version = request.changes().isEmpty()
+                ? null
+                : GitChange.fromPayload(request.head().payload()).tagVersion();
+        FetchedTags known = fetchedTags;
+        if (version != null
+                && known != null
+                && known.generation() == mirror.getGeneration()
+                && known.coversVersion(version)) {
+            return;
+        }
         long requestNs = System.nanoTime();
         GitTask.runWithLock(lock, () -> {
-            if (fetchStartNs - requestNs <= 0) {
-                long startNs = System.nanoTime();
-                updateTags();
-                if (defaultBranch == null) {
-                    Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
-                    defaultBranch = line.find() ? line.group(1) : null;
-                }
-                fetchStartNs = startNs;
+            int generation = mirror.getGeneration();
+            updateTags(listRemoteTags(requestNs));
+            if (defaultBranch == null) {
+                Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
+                defaultBranch = line.find() ? line.group(1) : null;
             }
-            return fetchStartNs;
+            fetchedTags =
+                    new FetchedTags(generation, computeDigest(getLocalTags().lines()), request.fundedAtMs());
+            return true;
         });
+    }
+
+    /** Concurrent callers, which hold {@code lock}, share a listing that starts after their {@code requestNs}. */
+    private String listRemoteTags(long requestNs) throws GitException {
+        if (listingStartNs - requestNs <= 0) {
+            long startNs = System.nanoTime();
+            remoteTags = mirror.readRemote(
+                            mirror.getRemoteGit(), List.of("ls-remote", "--tags", "--refs", Mirror.REMOTE))
+                    .replace('\t', ' ');
+            listingStartNs = startNs;
+        }
+        return remoteTags;
+    }
+
+    private static String computeDigest(String lines) {
+        return Hashing.sha256().hashString(lines, UTF_8).toString();
     }
 
     /** Returns the content of a {@code packed-refs} file in which the default branch is at {@code mainlineCommit}. */
@@ -53,10 +115,8 @@ public final class CloneRefs {
     }
 
     /** A listing costs far less than a fetch, which inspects each tag's object, so a fetch follows only a difference. */
-    private void updateTags() throws GitException {
-        String remoteTags =
-                mirror.readRemote(mirror.getRemoteGit(), List.of("ls-remote", "--tags", "--refs", Mirror.REMOTE));
-        if (!remoteTags.replace('\t', ' ').equals(getLocalTags().lines())) {
+    private void updateTags(String listedTags) throws GitException {
+        if (!listedTags.equals(getLocalTags().lines())) {
             try {
                 mirror.mirrorRefs("+refs/tags/*:refs/tags/*");
                 // Each later git command would open one file for each tag. A failure only costs that time.

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
  * @param submitter the user who submitted it; empty if unknown
  * @param subject precedes the messages of its commits, or replaces them if it ends with a line feed; may be empty
+ * @param tagVersion the remote's tags at submission; null if unknown, or if they are few enough to list for every build
  */
 public record GitChange(
         String branch,
@@ -32,7 +33,8 @@ public record GitChange(
         @Nullable StackParent stackParent,
         String pathDigest,
         String submitter,
-        String subject) {
+        String subject,
+        @Nullable TagVersion tagVersion) {
     private static final String PAYLOAD_TYPE = "git/2";
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
 
@@ -54,7 +56,7 @@ public record GitChange(
     }
 
     public GitChange(String branch, String commit, List<String> baseCommits) {
-        this(branch, commit, baseCommits, List.of(), List.of(), null, "", "", "");
+        this(branch, commit, baseCommits, List.of(), List.of(), null, "", "", "", null);
     }
 
     public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
@@ -67,7 +69,22 @@ public record GitChange(
                 stackParent,
                 newPathDigest,
                 newSubmitter,
-                newSubject);
+                newSubject,
+                tagVersion);
+    }
+
+    public GitChange withTagVersion(@Nullable TagVersion newTagVersion) {
+        return new GitChange(
+                branch,
+                commit,
+                baseCommits,
+                landedCommits,
+                squashedBases,
+                stackParent,
+                pathDigest,
+                submitter,
+                subject,
+                newTagVersion);
     }
 
     public GitChange withStackParent(@Nullable StackParent newStackParent) {
@@ -80,7 +97,8 @@ public record GitChange(
                 newStackParent,
                 pathDigest,
                 submitter,
-                subject);
+                subject,
+                tagVersion);
     }
 
     /** Decodes {@code payload}, or throws an {@link IllegalArgumentException} if it is not that of a git change. */
@@ -136,7 +154,12 @@ public record GitChange(
                         : null,
                 change.getPathDigest(),
                 change.getSubmitter(),
-                change.getSubject());
+                change.getSubject(),
+                change.hasTagVersion()
+                        ? new TagVersion(
+                                change.getTagVersion().getDigest(),
+                                change.getTagVersion().getListedAtMs())
+                        : null);
     }
 
     public GitChangeProto.GitChange.Builder toProto() {
@@ -154,6 +177,9 @@ public record GitChange(
             builder.getStackParentBuilder()
                     .setChange(stackParent.change().value())
                     .addAllBaseCommits(stackParent.baseCommits());
+        }
+        if (tagVersion != null) {
+            builder.getTagVersionBuilder().setDigest(tagVersion.digest()).setListedAtMs(tagVersion.listedAtMs());
         }
         return builder;
     }

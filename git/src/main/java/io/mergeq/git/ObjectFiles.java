@@ -18,6 +18,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
@@ -27,6 +28,7 @@ record ObjectFiles(Path directory) {
     private static final Pattern LOOSE_OBJECT_PATH = Pattern.compile("[0-9a-f]{2}/[0-9a-f]{38}");
     private static final Pattern COMMIT_GRAPH_PATH = Pattern.compile("info/commit-graph(s/.*\\.graph)?");
     private static final int CHECKSUM_BYTES = 20;
+    private static final int WRITE_BUFFER_BYTES = 32 << 10;
 
     static String computeId(byte[] object) {
         return HexFormat.of().formatHex(createDigest().digest(object));
@@ -36,8 +38,13 @@ record ObjectFiles(Path directory) {
     String writeLooseObject(byte[] object) throws IOException {
         String id = computeId(object);
         Path temporaryFile = Files.createTempFile(directory, "tmp_obj_", "");
-        try (OutputStream stream = new DeflaterOutputStream(Files.newOutputStream(temporaryFile))) {
+        // Trees consist mostly of ids, which do not compress.
+        Deflater deflater = new Deflater(Deflater.NO_COMPRESSION);
+        try (OutputStream stream =
+                new DeflaterOutputStream(Files.newOutputStream(temporaryFile), deflater, WRITE_BUFFER_BYTES)) {
             stream.write(object);
+        } finally {
+            deflater.end();
         }
         for (int attempt = 1; ; attempt++) {
             try {

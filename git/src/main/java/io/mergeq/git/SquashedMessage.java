@@ -34,9 +34,14 @@ public record SquashedMessage(String author, String text) {
     /** A line that starts with white space continues a trailer. */
     private static final Splitter TRAILER_SPLITTER = Splitter.onPattern("\r?\n(?![ \t])");
 
-    private static final int COMMIT_FIELD_COUNT = 4;
+    private static final int COMMIT_FIELD_COUNT = 5;
 
-    private record SourceCommit(boolean merge, String identity, String date, String message) {}
+    /** {@code parents} are separated by spaces. */
+    record SourceCommit(String id, String parents, String identity, String date, String message) {
+        boolean isMerge() {
+            return parents.contains(" ");
+        }
+    }
 
     /** Returns the id in the last line of {@code message}, or null if it is not the message of a landed change. */
     public static @Nullable ChangeId findChangeId(String message) {
@@ -51,9 +56,14 @@ public record SquashedMessage(String author, String text) {
             throws GitException {
         List<String> range = new ArrayList<>(List.of(change.commit(), "--not"));
         range.addAll(excludedCommits);
-        List<SourceCommit> allCommits = readCommits(git, range);
+        return composeMessage(git, id, change, readCommits(git, range));
+    }
+
+    /** Describes {@code allCommits} of {@code change}, which are ordered from the oldest. */
+    static SquashedMessage composeMessage(Git git, ChangeId id, GitChange change, List<SourceCommit> allCommits)
+            throws GitException {
         List<SourceCommit> commits =
-                allCommits.stream().filter(commit -> !commit.merge()).toList();
+                allCommits.stream().filter(commit -> !commit.isMerge()).toList();
         if (commits.isEmpty()) {
             commits = readCommits(git, List.of("-1", change.commit()));
         }
@@ -113,17 +123,14 @@ public record SquashedMessage(String author, String text) {
         return rest.toString().stripTrailing();
     }
 
-    private static List<SourceCommit> readCommits(Git git, List<String> range) throws GitException {
+    static List<SourceCommit> readCommits(Git git, List<String> range) throws GitException {
         List<String> arguments = new ArrayList<>(
-                List.of("log", "-z", "--reverse", "--date=raw", "--format=%P%x00%an <%ae>%x00%ad%x00%B"));
+                List.of("log", "-z", "--reverse", "--date=raw", "--format=%H%x00%P%x00%an <%ae>%x00%ad%x00%B"));
         arguments.addAll(range);
         List<String> fields = git.runUnchecked("", arguments).requireSuccess().splitFields();
         return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
                 .map(row -> new SourceCommit(
-                        row.get(0).contains(" "),
-                        row.get(1),
-                        row.get(2).isEmpty() ? "0 +0000" : row.get(2),
-                        row.get(3)))
+                        row.get(0), row.get(1), row.get(2), row.get(3).isEmpty() ? "0 +0000" : row.get(3), row.get(4)))
                 .toList();
     }
 }

@@ -7,6 +7,7 @@ import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.PullRequestOrigin;
+import io.mergeq.git.TagVersion;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.GraphEdit;
 import io.mergeq.git.targets.TargetImpact;
@@ -21,6 +22,7 @@ record AnalyzedBranch(
         BranchStack stack,
         @Nullable DiffAnalysis diff,
         @Nullable String pin,
+        @Nullable TagVersion tagVersion,
         Verdict.@Nullable Failed failure) {
     private static final int MAX_AUTHOR_CODE_POINTS = 160;
     private static final int MAX_TITLE_CODE_POINTS = 500;
@@ -28,7 +30,7 @@ record AnalyzedBranch(
     static AnalyzedBranch forFailure(
             BranchRequest request, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
         return new AnalyzedBranch(
-                request, branch, stack, null, null, new Verdict.Failed(reason, message, null, null, null));
+                request, branch, stack, null, null, null, new Verdict.Failed(reason, message, null, null, null));
     }
 
     /** Returns {@code failure}, or the verdict of a graph that stays invalid after {@code earlierChanges}. */
@@ -67,6 +69,7 @@ record AnalyzedBranch(
         List<String> ownCommits =
                 stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
         GitChange change = stack.change()
+                .withTagVersion(tagVersion)
                 .withSubmission(
                         diff == null ? "" : diff.computePathDigest(),
                         request.submitter(),

@@ -5,13 +5,16 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CloneRefs;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
+import io.mergeq.git.TagVersion;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Does the slow part of a submission: the trial merge, the loading of target graphs, and the pin. */
@@ -19,11 +22,13 @@ final class BranchAnalyzer {
     private final ChangeApplier applier;
     private final TargetAnalyzer targets;
     private final CommitPins pins;
+    private final CloneRefs cloneRefs;
 
-    BranchAnalyzer(ChangeApplier applier, TargetAnalyzer targets, CommitPins pins) {
+    BranchAnalyzer(ChangeApplier applier, TargetAnalyzer targets, CommitPins pins, CloneRefs cloneRefs) {
         this.applier = applier;
         this.targets = targets;
         this.pins = pins;
+        this.cloneRefs = cloneRefs;
     }
 
     /**
@@ -38,6 +43,7 @@ final class BranchAnalyzer {
             Set<ChangeId> mainlineChanges,
             long expiresAtMs)
             throws GitException {
+        GitTask<Optional<TagVersion>> tagVersion = GitTask.startTask(cloneRefs::readTagVersion);
         ApplyResult result = applyStack(request.id(), branch, stack, mainlineChanges);
         ApplyResult.Failure failure = result.failure();
         if (failure != null) {
@@ -54,7 +60,14 @@ final class BranchAnalyzer {
         GitTask<String> pin =
                 request.pullRequest() == null ? GitTask.startTask(() -> pins.createPin(branch, expiresAtMs)) : null;
         DiffAnalysis diff = targets.analyzeDiff(result.tip() + "^", result.tip());
-        return new AnalyzedBranch(request, branch, stack, diff, pin == null ? null : pin.run(), null);
+        return new AnalyzedBranch(
+                request,
+                branch,
+                stack,
+                diff,
+                pin == null ? null : pin.run(),
+                tagVersion.run().orElse(null),
+                null);
     }
 
     /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */

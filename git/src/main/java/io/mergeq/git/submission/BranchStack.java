@@ -76,7 +76,8 @@ record BranchStack(
                 null,
                 "",
                 "",
-                "");
+                "",
+                null);
         return new BranchStack(
                 previous,
                 ancestors,

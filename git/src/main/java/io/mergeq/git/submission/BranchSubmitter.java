@@ -65,7 +65,8 @@ public final class BranchSubmitter {
         this.committer = new BranchCommitter(queue, pending, commitOptions, maxTargetCount);
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
-        this.analyzer = new BranchAnalyzer(new ChangeApplier(mirror), targets, new CommitPins(mirror, queue));
+        this.analyzer = new BranchAnalyzer(
+                new ChangeApplier(mirror), targets, new CommitPins(mirror, queue), mirror.getCloneRefs());
         this.mainlineIds = new MainlineChangeIds(mirror.getGit(), MainlineChangeIds.DEFAULT_COMMIT_COUNT);
         this.atomicPushes = new AtomicPushCheck(mirror);
         this.commitOptions = commitOptions;

@@ -44,7 +44,7 @@ final class CommitFetcher {
         Deadline deadline = Deadline.after(retryTimeout);
         Backoff backoff = new Backoff(INITIAL_BACKOFF_MS, MAX_BACKOFF_MS);
         for (int attempt = 0; !control.isStopRequested(); attempt++) {
-            Optional<String> error = awaitFetch(commits, control);
+            Optional<String> error = awaitFetch(request, commits, control);
             if (error.isEmpty() || deadline.hasPassed()) {
                 return error;
             }
@@ -56,8 +56,10 @@ final class CommitFetcher {
         return Optional.empty();
     }
 
-    private Optional<String> awaitFetch(List<String> commits, BuildControl control) throws InterruptedException {
-        CompletableFuture<Optional<String>> error = CompletableFuture.supplyAsync(() -> tryFetch(commits), threads);
+    private Optional<String> awaitFetch(BuildRequest request, List<String> commits, BuildControl control)
+            throws InterruptedException {
+        CompletableFuture<Optional<String>> error =
+                CompletableFuture.supplyAsync(() -> tryFetch(request, commits), threads);
         control.signalOnCompletion(error);
         while (!error.isDone() && !control.isStopRequested()) {
             control.awaitSignal(Duration.ofMillis(MAX_BACKOFF_MS));
@@ -67,10 +69,10 @@ final class CommitFetcher {
         return error.join();
     }
 
-    private Optional<String> tryFetch(List<String> commits) {
+    private Optional<String> tryFetch(BuildRequest request, List<String> commits) {
         try {
             mirror.fetchCommits(commits);
-            mirror.getCloneRefs().fetchRefs();
+            mirror.getCloneRefs().fetchRefs(request);
             return Optional.empty();
         } catch (GitException e) {
             return Optional.of(String.valueOf(e.getMessage()));
