@@ -76,6 +76,9 @@ public interface CodeHost {
     /** Makes the pull request target the default branch. */
     void retargetPullRequest(long number);
 
+    /** Dismisses {@code approval} if it still counts. Only Gitea's webhooks report one. */
+    default void dismissApproval(WebhookHint.EmptyApproval approval) {}
+
     /**
      * Ends an open pull request whose head commit has landed as {@code landedCommit}.
      *

@@ -12,18 +12,34 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a webhook says may have changed. It only causes a read, so its loss, repetition or delay cannot cause a wrong state.
+ * What a webhook says may have changed. It only causes a read or the dismissal of an approval,
+ * so its loss, repetition or delay cannot cause a wrong state.
  * Gitea and GitHub use the same signature header and the same fields.
  *
  * @param number the pull request, or 0
  * @param mayBeLabelled whether the pull request may have the queue's label
  * @param commit the commit whose check has changed, or empty
+ * @param emptyApproval the approval that the event reports, if its diff was empty
  */
-public record WebhookHint(long number, boolean mayBeLabelled, String commit) {
+public record WebhookHint(
+        long number,
+        boolean mayBeLabelled,
+        String commit,
+        @Nullable EmptyApproval emptyApproval) {
+    /**
+     * An approval of the head {@code commit} while the base branch was at that commit too. If Gitea loses the pushes to that
+     * branch, only the webhook shows this. See journal/approved-diffs.md.
+     */
+    public record EmptyApproval(long number, String user, String commit) {}
+
     /** The path on which coordinators receive webhooks. */
     public static final String PATH = "/webhooks/code-host";
 
     public static final String SIGNATURE_HEADER = "X-Hub-Signature-256";
+
+    public WebhookHint(long number, boolean mayBeLabelled, String commit) {
+        this(number, mayBeLabelled, commit, null);
+    }
 
     /** Returns the settings of a webhook. Hosts never return its secret, so a digest in the URL reveals an outdated one. */
     public static Map<String, String> createWebhookSettings(URI url, Token secret) {
@@ -59,11 +75,18 @@ public record WebhookHint(long number, boolean mayBeLabelled, String commit) {
         // Gitea's event "label_updated" can list the labels from before the update.
         boolean mayBeLabelled = event.path("action").asText().equals("label_updated")
                 || Json.containsName(pullRequest.path("labels"), label);
+        long number = pullRequest.path("number").asLong();
+        String headCommit = pullRequest.at("/head/sha").asText();
+        boolean approvesEmptyDiff = event.at("/review/type").asText().equals("pull_request_review_approved")
+                && headCommit.equals(pullRequest.at("/base/sha").asText());
         return new WebhookHint(
-                pullRequest.path("number").asLong(),
+                number,
                 mayBeLabelled,
                 ownStatus
                         ? ""
-                        : checkRun.path("head_sha").asText(event.path("sha").asText()));
+                        : checkRun.path("head_sha").asText(event.path("sha").asText()),
+                approvesEmptyDiff
+                        ? new EmptyApproval(number, event.at("/sender/login").asText(), headCommit)
+                        : null);
     }
 }

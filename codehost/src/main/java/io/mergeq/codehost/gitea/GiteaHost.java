@@ -2,11 +2,13 @@ package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
+import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
 import io.mergeq.config.LandingConfig;
@@ -126,6 +128,31 @@ public final class GiteaHost implements CodeHost {
         for (JsonNode label : api.repository.getJson(path)) {
             if (label.path("name").asText().equals(config.label())) {
                 api.repository.sendJson("DELETE", path + "/" + label.path("id").asLong(), null);
+            }
+        }
+    }
+
+    @Override
+    public void dismissApproval(WebhookHint.EmptyApproval approval) {
+        String path = "/pulls/" + approval.number() + "/reviews";
+        try {
+            for (JsonNode review : api.listPages(path)) {
+                if (review.path("state").asText().equals("APPROVED")
+                        && !review.path("dismissed").asBoolean()
+                        && review.at("/user/login").asText().equals(approval.user())
+                        && review.path("commit_id").asText().equals(approval.commit())) {
+                    api.repository.sendJson(
+                            "POST",
+                            path + "/" + review.path("id").asLong() + "/dismissals",
+                            Map.of(
+                                    "message",
+                                    "The diff was empty, because the base branch had the same commit. Please review it again."));
+                }
+            }
+        } catch (CodeHostException e) {
+            // These mean a closed or a deleted pull request.
+            if (e.getHttpStatus() != 403 && e.getHttpStatus() != 404) {
+                throw e;
             }
         }
     }

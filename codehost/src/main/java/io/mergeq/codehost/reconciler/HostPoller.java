@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.PullRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Schedules the pull requests whose changes no webhook reported. Each of its two steps must run on one thread. */
 final class HostPoller {
@@ -28,6 +30,9 @@ final class HostPoller {
 
     /** The latest versions in a term's first list, which may be new labels, are read before the others. */
     private static final int INITIAL_IMMEDIATE_COUNT = 8;
+
+    /** Of the queued pull requests in that list, only the latest versions are read. The earlier leader saw the others. */
+    private static final int INITIAL_QUEUED_COUNT = 24;
 
     /** A version may be a time in whole seconds, so a further change within this time can leave it equal. */
     private static final Duration VERSION_RESOLUTION = Duration.ofSeconds(1);
@@ -69,7 +74,9 @@ final class HostPoller {
 
     void pollVersions() {
         List<Long> trackedNumbers = tracked.listNumbers(pullRequest -> true);
+        Set<Long> unreadNumbers = findUnreadNumbers();
         Map<Long, String> versions = listVersions();
+        Sets.difference(unreadNumbers, versions.keySet()).forEach(work::scheduleBulkNumber);
         // A pull request that a webhook reported may have lost its label before any list held it.
         trackedNumbers.stream()
                 .filter(number -> !versions.containsKey(number)
@@ -91,8 +98,9 @@ final class HostPoller {
     /** Schedules all pull requests if the settings may have changed, and otherwise a few, for changes that no version shows. */
     void sweepPullRequests() {
         Optional<String> version = host.readSettingsVersion();
-        List<Long> numbers = tracked.listNumbers(pullRequest -> true);
-        int count = version.isPresent() && version.equals(settingsVersion)
+        List<Long> numbers = new ArrayList<>(findUnreadNumbers());
+        numbers.addAll(tracked.listNumbers(pullRequest -> true));
+        int count = version.isPresent() && (settingsVersion.isEmpty() || version.equals(settingsVersion))
                 ? BATCHES_PER_SWEEP * host.getReadLimits().batchSize()
                 : numbers.size();
         Iterables.limit(numbers, count).forEach(number -> work.scheduleNumber(number, VERSION_RESOLUTION));
@@ -118,11 +126,29 @@ final class HostPoller {
         }
     }
 
+    /** Returns the labelled pull requests of the latest poll. */
+    Set<Long> getListedNumbers() {
+        return listedVersions.keySet();
+    }
+
+    /** Returns the pull requests that an earlier leader queued, and that this one has not read. */
+    private Set<Long> findUnreadNumbers() {
+        return queuedNumbers.stream()
+                .filter(number -> tracked.findPullRequest(number).isEmpty())
+                .collect(Collectors.toSet());
+    }
+
     private void scheduleFirstList(Map<Long, String> versions) {
-        List<Long> numbers = versions.entrySet().stream()
-                .filter(entry -> !queuedNumbers.contains(entry.getKey()))
+        List<Long> latestNumbers = versions.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .map(Map.Entry::getKey)
+                .toList();
+        latestNumbers.stream()
+                .filter(queuedNumbers::contains)
+                .limit(INITIAL_QUEUED_COUNT)
+                .forEach(work::scheduleBulkNumber);
+        List<Long> numbers = latestNumbers.stream()
+                .filter(number -> !queuedNumbers.contains(number))
                 .toList();
         numbers.forEach(work::scheduleBulkNumber);
         for (long number : Iterables.limit(numbers, INITIAL_IMMEDIATE_COUNT)) {
@@ -135,7 +161,8 @@ final class HostPoller {
         Optional<String> readVersion = tracked.findPullRequest(number).map(PullRequest::version);
         if (!version.equals(listedVersions.get(number))) {
             changedNumbers.add(number);
-            if (!readVersion.equals(Optional.of(version))) {
+            // A push changes the version of each pull request that it lands. New labels must not wait for that group.
+            if (!readVersion.equals(Optional.of(version)) && !work.isBulkNumber(number)) {
                 work.scheduleNumber(number, Duration.ZERO);
             }
         } else if (readVersion.isEmpty() && !queuedNumbers.contains(number)) {

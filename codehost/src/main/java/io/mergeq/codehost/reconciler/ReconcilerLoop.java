@@ -12,17 +12,20 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.loop.Backoff;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,12 @@ public final class ReconcilerLoop implements AutoCloseable {
     /** The verdicts that an earlier leader may have left unpublished. It is the size of the largest push. */
     private static final int RECOVERED_VERDICT_COUNT = 1_000;
 
+    /** Verdicts are published about in order. This far exceeds the batches that are in progress at once. */
+    private static final int UNFINISHED_BATCH_COUNT = 8 * MAX_BACKGROUND_BATCH_COUNT;
+
+    /** A new leader does not know what the statuses show, and reads one queued pull request in each such interval. */
+    private static final Duration INHERITED_READ_INTERVAL = Duration.ofSeconds(10);
+
     private final CodeHost host;
     private final PullRequestReader reader;
     private final PullRequestQueue queue;
@@ -64,7 +73,10 @@ public final class ReconcilerLoop implements AutoCloseable {
     private final TrackedPullRequests tracked = new TrackedPullRequests();
     private final Set<Long> queuedNumbers = ConcurrentHashMap.newKeySet();
     private final Map<Long, Backoff> backoffs = new ConcurrentHashMap<>();
+    private final Set<WebhookHint.EmptyApproval> emptyApprovals = ConcurrentHashMap.newKeySet();
     private volatile Instant latestHintTime = Instant.MIN;
+    private volatile List<QueueEntry> pendingEntries = List.of();
+    private final CountDownLatch firstQueuePoll = new CountDownLatch(1);
     private boolean verdictsRecovered;
 
     private interface Step {
@@ -86,7 +98,7 @@ public final class ReconcilerLoop implements AutoCloseable {
             CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
         ReconcilerLoop loop = new ReconcilerLoop(host, reader, queue, config);
         loop.repeatStep(loop::pollQueue, () -> QUEUE_POLL_INTERVAL);
-        loop.repeatStep(loop.poller::pollVersions, loop.poller::getPollDelay);
+        loop.repeatStep(loop::pollHost, loop.poller::getPollDelay);
         loop.repeatStep(loop.poller::sweepPullRequests, loop::getSweepInterval);
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
             loop.repeatStep(loop::readBatch, host.getReadLimits()::minInterval);
@@ -97,11 +109,19 @@ public final class ReconcilerLoop implements AutoCloseable {
     /** Schedules the pull requests that {@code hint} concerns. It does not block. */
     public void acceptHint(WebhookHint hint) {
         latestHintTime = Instant.now();
+        WebhookHint.EmptyApproval approval = hint.emptyApproval();
+        if (approval != null) {
+            emptyApprovals.add(approval);
+            scheduleNow(hint.number());
+        }
         if (hint.mayBeLabelled() || tracked.findPullRequest(hint.number()).isPresent()) {
             scheduleNow(hint.number());
         }
         if (!hint.commit().isEmpty()) {
             scheduleMatching(pullRequest -> pullRequest.headCommit().equals(hint.commit()));
+            pendingEntries.stream()
+                    .filter(entry -> entry.commit().equals(hint.commit()))
+                    .forEach(entry -> scheduleNow(entry.origin().number()));
         }
     }
 
@@ -135,32 +155,69 @@ public final class ReconcilerLoop implements AutoCloseable {
 
     private void pollQueue() {
         Set<Long> expectedNumbers = Set.copyOf(queuedNumbers);
-        Set<Long> pendingNumbers = queue.listPendingEntries().stream()
-                .map(entry -> entry.origin().number())
-                .collect(Collectors.toSet());
+        List<QueueEntry> previousEntries = pendingEntries;
+        pendingEntries = queue.listPendingEntries();
+        Set<Long> pendingNumbers =
+                pendingEntries.stream().map(entry -> entry.origin().number()).collect(Collectors.toSet());
         queuedNumbers.addAll(pendingNumbers);
         queuedNumbers.removeAll(Sets.difference(expectedNumbers, pendingNumbers));
-        Sets.difference(expectedNumbers, pendingNumbers).forEach(work::scheduleBulkNumber);
-        // These are delayed so that after a failover, new labels do not wait for them.
-        Sets.difference(pendingNumbers, expectedNumbers).stream()
-                .filter(number -> tracked.findPullRequest(number).isEmpty())
-                .forEach(number -> work.scheduleNumber(number, MIN_RETRY_DELAY));
+        // The order of the queue comes first, because recoverVerdicts relies on it.
+        Stream.concat(previousEntries.stream().map(entry -> entry.origin().number()), expectedNumbers.stream())
+                .distinct()
+                .filter(number -> !pendingNumbers.contains(number))
+                .forEachOrdered(work::scheduleBulkNumber);
+        Duration delay = MIN_RETRY_DELAY;
+        for (long number : Sets.difference(pendingNumbers, expectedNumbers)) {
+            if (tracked.findPullRequest(number).isEmpty()) {
+                work.scheduleNumber(number, delay);
+                delay = firstQueuePoll.getCount() > 0 ? delay.plus(INHERITED_READ_INTERVAL) : delay;
+            }
+        }
         // The check before landing does not retry these, so their changes wait for this loop.
         Sets.difference(reader.getUnreadableNumbers(), backoffs.keySet())
                 .forEach(number -> work.scheduleNumber(number, MIN_RETRY_DELAY));
-        if (!verdictsRecovered) {
-            List<QueueEntry> entries = queue.listRecentFinalEntries(RECOVERED_VERDICT_COUNT);
-            entries.forEach(reconciler::recordFinalEntry);
-            Lists.reverse(entries)
-                    .forEach(entry -> work.scheduleNumber(entry.origin().number(), MIN_RETRY_DELAY));
-            verdictsRecovered = true;
+        firstQueuePoll.countDown();
+    }
+
+    private void pollHost() throws InterruptedException {
+        firstQueuePoll.await();
+        if (verdictsRecovered) {
+            poller.pollVersions();
+            return;
         }
+        List<QueueEntry> entries = queue.listRecentFinalEntries(RECOVERED_VERDICT_COUNT);
+        entries.forEach(reconciler::recordFinalEntry);
+        poller.pollVersions();
+        recoverVerdicts(
+                Lists.transform(Lists.reverse(entries), entry -> entry.origin().number()));
+        verdictsRecovered = true;
+    }
+
+    /**
+     * Schedules those of {@code numbers}, newest first, whose verdicts may be partly published. An unpublished one is still
+     * labelled, so the others are near such a one or among the newest.
+     */
+    private void recoverVerdicts(List<Long> numbers) {
+        int maxDistance = UNFINISHED_BATCH_COUNT * host.getReadLimits().batchSize();
+        BitSet indexes = new BitSet();
+        for (int index = 0; index < numbers.size(); index++) {
+            if (index == 0 || poller.getListedNumbers().contains(numbers.get(index))) {
+                indexes.set(Math.max(0, index - maxDistance), Math.min(numbers.size(), index + maxDistance));
+            }
+        }
+        indexes.stream().forEach(index -> work.scheduleNumber(numbers.get(index), MIN_RETRY_DELAY));
     }
 
     private void readBatch() throws InterruptedException {
         List<Long> numbers = work.takeNumbers(host.getReadLimits().batchSize());
         PullRequestReader.Result result;
         try {
+            for (WebhookHint.EmptyApproval approval : emptyApprovals) {
+                if (numbers.contains(approval.number())) {
+                    host.dismissApproval(approval);
+                    emptyApprovals.remove(approval);
+                }
+            }
             result = reader.readRetryingUnreadable(numbers);
         } catch (RuntimeException e) {
             numbers.forEach(number -> scheduleNextRead(number, Reconciler.Outcome.INCOMPLETE));

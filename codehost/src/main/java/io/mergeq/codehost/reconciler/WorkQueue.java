@@ -57,6 +57,11 @@ final class WorkQueue {
         addItem(new Item(Priority.BULK, System.nanoTime(), number));
     }
 
+    synchronized boolean isBulkNumber(long number) {
+        Item item = itemsByNumber.get(number);
+        return item != null && item.priority() == Priority.BULK;
+    }
+
     private synchronized void addItem(Item item) {
         long number = item.number();
         Item previous = itemsByNumber.get(number);

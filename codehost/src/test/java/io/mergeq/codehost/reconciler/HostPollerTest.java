@@ -18,7 +18,7 @@ class HostPollerTest {
     private final WorkQueue work = new WorkQueue(Integer.MAX_VALUE);
     private final TrackedPullRequests tracked = new TrackedPullRequests();
     private final Set<Long> queuedNumbers = new HashSet<>();
-    private final HostPoller poller = new HostPoller(host, work, tracked, queuedNumbers, Duration.ofSeconds(1));
+    private HostPoller poller = new HostPoller(host, work, tracked, queuedNumbers, Duration.ofSeconds(1));
 
     @BeforeEach
     void readEveryPullRequest() throws InterruptedException {
@@ -53,6 +53,24 @@ class HostPollerTest {
         readPullRequest(200);
         host.statesByNumber.get(200L).labelEvent = null;
         assertThat(pollAndRead()).containsExactly(200L);
+    }
+
+    @Test
+    void newLeaderReadsFewQueuedPullRequestsButEachThatLostItsLabel() throws InterruptedException {
+        queuedNumbers.forEach(tracked::removeNumber);
+        host.statesByNumber.get(50L).labelEvent = null;
+        poller = new HostPoller(host, work, tracked, queuedNumbers, Duration.ofSeconds(1));
+
+        assertThat(pollAndRead()).contains(50L).hasSize(25);
+    }
+
+    @Test
+    void newLabelPrecedesALandedPullRequestWhoseVersionHasChanged() throws InterruptedException {
+        work.scheduleBulkNumber(1);
+        host.statesByNumber.get(1L).headCommit = "referenced by a landed commit";
+        host.statesByNumber.put(200L, new InMemoryCodeHost.State());
+
+        assertThat(pollAndRead()).containsExactly(200L, 1L);
     }
 
     @Test

@@ -113,6 +113,28 @@ class GiteaHostIT {
 
     @Test
     @Order(3)
+    void approvalOfADiffThatUnrecordedPushesEmptiedIsDismissed() throws IOException {
+        TestPullRequest parent = openPullRequest("emptying");
+        TestPullRequest child = parent.openChild(Map.of("m0/unseen", "text"));
+        String parentCommit = parent.getCommit();
+        server.setHooksEnabled(false, "post-receive");
+        parent.forcePush(child.getCommit());
+        child.submitReview(true);
+        parent.forcePush(parentCommit);
+        server.setHooksEnabled(true, "post-receive");
+        deployment.waitUntil(
+                "the dismissal",
+                () -> server.sendAsAdministrator("GET", "/pulls/" + child.getNumber() + "/reviews", null)
+                        .at("/0/dismissed")
+                        .asBoolean());
+
+        parent.requestLanding();
+        child.expectBase("main").setCheck(true).setLabel(true).expectStatus("0 of 1");
+        assertThat(deployment.listMainlineFiles()).contains("m0/emptying.txt").doesNotContain("m0/unseen");
+    }
+
+    @Test
+    @Order(4)
     void deletedPullRequestIsCancelledButADeletedRepositoryIsAnOutage() {
         deployment.getClient().getControls().pauseLanding("test");
         TestPullRequest deleted = openPullRequest("deleted").enterQueue();

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
 import io.mergeq.config.BuildConfig;
+import io.mergeq.git.CloneRefs;
 import io.mergeq.git.GitChange;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
 import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +45,31 @@ class CheckoutContentTest {
             remote.getRemoteGit().runCommand("tag", "--delete", "v1");
             remote.getRemoteGit().runCommand("tag", "v2", "main");
             assertThat(runBuild(fixture, change)).endsWith("\nv2\na\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void listsManyTagsOnlyForAChangeThatWasSubmittedWithOthers() throws IOException {
+        GitChange change = remote.createBranch("a", Map.of("a", "1"));
+        remote.getRemoteGit()
+                .runWithInput(
+                        IntStream.range(0, 100)
+                                .mapToObj(index -> "create refs/tags/v" + index + " main\n")
+                                .collect(Collectors.joining()),
+                        "update-ref",
+                        "--stdin");
+        CloneRefs coordinatorRefs =
+                Mirror.open(directory.resolve("coordinator"), remote.getUrl()).getCloneRefs();
+        GitChange earlier =
+                change.withTagVersion(coordinatorRefs.readTagVersion().orElseThrow());
+        try (ExecutorFixture fixture = createFixture("git tag | wc -l")) {
+            assertThat(runBuild(fixture, earlier)).endsWith("\n100\nmergeq: passed\n");
+
+            remote.getRemoteGit().runCommand("tag", "new", "main");
+            GitChange later =
+                    change.withTagVersion(coordinatorRefs.readTagVersion().orElseThrow());
+            assertThat(runBuild(fixture, earlier)).endsWith("\n100\nmergeq: passed\n");
+            assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
         }
     }
 
