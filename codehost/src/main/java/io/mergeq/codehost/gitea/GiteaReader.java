@@ -26,18 +26,24 @@ final class GiteaReader {
 
     private final GiteaApi api;
     private final String label;
-    private final Supplier<GiteaRules> rules;
+    private final LandingConfig landing;
     private final Supplier<String> botName;
     private final GiteaWriters writers;
     private final GiteaMessages messages;
+    private volatile Supplier<GiteaRules> rules;
 
     GiteaReader(GiteaApi api, String label, LandingConfig landing) {
         this.api = api;
         this.label = label;
-        this.rules = Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api, landing), SETTINGS_MAX_AGE);
+        this.landing = landing;
+        this.rules = createRulesCache(api, landing);
         this.botName = Suppliers.memoize(api::readUserName);
         this.writers = new GiteaWriters(api, SETTINGS_MAX_AGE);
         this.messages = new GiteaMessages(api, landing.mergeMethod());
+    }
+
+    private static Supplier<GiteaRules> createRulesCache(GiteaApi api, LandingConfig landing) {
+        return Suppliers.memoizeWithExpiration(() -> GiteaRules.readRules(api, landing), SETTINGS_MAX_AGE);
     }
 
     GiteaRules getRules() {
@@ -62,6 +68,9 @@ final class GiteaReader {
     }
 
     private PullRequest readDetails(long number, JsonNode pull) {
+        if (!pull.at("/base/repo/default_branch").asText().equals(getDefaultBranch())) {
+            rules = createRulesCache(api, landing);
+        }
         boolean open = Json.requireValue(pull, "/state").asText().equals("open");
         String headCommit = pull.at("/head/sha").asText();
         String headBranch = findHeadBranch(pull);

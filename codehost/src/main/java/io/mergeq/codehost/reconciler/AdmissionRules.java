@@ -85,7 +85,13 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
                 .filter(QueueEntry::isPendingOrLanded);
         if (!targetsDefaultBranch(pullRequest)
                 && base.filter(parent -> isBranchOf(parent, pullRequest.base())).isEmpty()) {
-            return Optional.of(describeWrongBase(pullRequest));
+            // The default branch may have been renamed since pullRequest was read.
+            Optional<PullRequest> renamed = readPullRequest(pullRequest.number())
+                    .filter(current ->
+                            !current.base().name().equals(pullRequest.base().name()));
+            return renamed.isPresent()
+                    ? findWithdrawalReason(entry, renamed.get())
+                    : Optional.of(describeWrongBase(pullRequest));
         }
         if (origin.baseChangeId() != null && base.isEmpty()) {
             return Optional.of("its parent " + origin.baseChangeId() + " did not land");
@@ -112,7 +118,12 @@ record AdmissionRules(CodeHost host, PullRequestQueue queue) {
             if (e.getHttpStatus() != 409 && e.getHttpStatus() != 422) {
                 throw e;
             }
-            return Optional.of("the code host refuses to change the base to " + host.getDefaultBranch());
+            // Of two concurrent requests, Gitea refuses the second as a duplicate of the pull request itself.
+            return readPullRequest(pullRequest.number())
+                            .filter(this::targetsDefaultBranch)
+                            .isPresent()
+                    ? Optional.empty()
+                    : Optional.of("the code host refuses to change the base to " + host.getDefaultBranch());
         }
     }
 
