@@ -212,7 +212,7 @@ public final class ReconcilerLoop implements AutoCloseable {
         List<Long> numbers = work.takeNumbers(host.getReadLimits().batchSize());
         PullRequestReader.Result result;
         try {
-            for (WebhookHint.EmptyApproval approval : emptyApprovals) {
+            for (WebhookHint.EmptyApproval approval : List.copyOf(emptyApprovals)) {
                 if (numbers.contains(approval.number())) {
                     host.dismissApproval(approval);
                     emptyApprovals.remove(approval);
