@@ -125,7 +125,9 @@ final class BacklogRun {
     private long labelArrivals(FaultInjector.Action leaderKill) throws IOException, InterruptedException {
         List<WorkloadChange> arrivals = workload.arrivals();
         long originMs = System.currentTimeMillis()
-                - Math.round(Iterables.getLast(workload.backlog()).submitS() * 1e3);
+                - Math.round(Objects.requireNonNull(Iterables.getLast(workload.backlog()))
+                                .submitS()
+                        * 1e3);
         AtomicLong killedAtMs = new AtomicLong();
         try (TaskGroup tasks = new TaskGroup()) {
             for (int index = 0; index < arrivals.size(); index++) {

@@ -54,7 +54,11 @@ record DelayReport(QueueClient client) {
                             .equals(Objects.requireNonNull(change.verdict()).build())) {
                 timeMs = Objects.requireNonNull(build.finishedAtMs());
                 for (String dependency : Iterables.concat(build.assumesLanded(), build.assumesNotLanded())) {
-                    timeMs = Math.max(timeMs, computeDecisionTimeMs(dependency, knownTimesMs));
+                    // A dependency that this change overtook did not delay it.
+                    Long resolvedAtMs = client.getChange(dependency).resolvedAtMs();
+                    if (resolvedAtMs != null && resolvedAtMs <= Objects.requireNonNull(change.resolvedAtMs())) {
+                        timeMs = Math.max(timeMs, computeDecisionTimeMs(dependency, knownTimesMs));
+                    }
                 }
             }
         }
