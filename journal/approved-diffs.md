@@ -73,3 +73,17 @@ an approved head whose base then changed. Each stack now ends with further appro
 - **Deleting the branch.** Gitea ignores `delete_branch_after_merge` in a manual merge, so mergeq deletes the branch itself. The button keeps a branch that another open pull request uses, and
   no request filters by head. An index follows `pulls?sort=recentupdate`, at about one request for each deletion.
 - **A pattern rule.** A new rule for `main` got a lower precedence than `{main,release/*}` and had no effect. It needs an explicit priority, and 0 means "last".
+
+## The approval of an empty diff
+
+The webhook of a review has the base's real tip, even if no push was recorded. It cannot be required, but it can count against an approval: if that tip is the head, mergeq
+dismisses the review, so Gitea stores the evidence. `GiteaHostIT` makes both pushes with the `post-receive` hook disabled.
+
+The case remains if that webhook is lost too, if the base was at a descendant of the head, and on GitHub. With a lost webhook, mergeq's inputs equal those of an ordinary
+stack, so only refusing every approval against another branch would exclude it.
+
+## Two races that made tests flaky
+
+- The completion of a parent and the admission of its child can both retarget the child. Of 20 concurrent requests, Gitea answered 19 with status 409, on which mergeq removed
+  the label. It now reads the base again. This explains a timeout of `GiteaHostIT`, although that run's files were gone.
+- The default branch's name was cached for 2 s, so a pull request that was read just after a rename was withdrawn. Its own response now invalidates the cache.

@@ -54,3 +54,18 @@ The figures in `docs/performance.md` are one run, at a load average of 40 to 100
 - **Limiting the merges to 6 did not keep labels fast during a group:** 13.5 s at p50. The cause was not isolated. A merge call then took 560 ms and a status 410 ms, so the label's own request may wait for SQLite's
   write lock, and its webhook for those of the merges. A lower limit is the next thing to try.
 - A failover cost about 1,500 requests, mostly 2 for each recent verdict and 4 for each labelled pull request. Reading only the verdicts whose pull requests are still open would remove about half.
+
+## The full load on separate machines
+
+- **Set-up.** A push of 45,000 refs did not end in 2 minutes. Gitea opens one pull request at a time even on PostgreSQL, and 12 concurrent requests exceeded 20 s in the full
+  repository. The benchmark opens them in a small one, at 7 a second, and adds the files and refs afterwards.
+- **Gitea's work per push** was the bottleneck. `AddTestPullRequestTask` calls `GetDiverging` for each open pull request, with a temporary repository and two fetches. After
+  64 pushes, 64 such repositories existed at once. Fewer pushes through `landing.min_push_interval`, and a later Gitea, are untried.
+- **The roofline of a group.** On an idle Gitea with 8 cores, 300 requests with 16 in flight took 3.3 s for the pull request, 1.4 for reviews, 1.2 for the timeline and 1.9 for
+  checks. The cheapest request took 0.9. The real 10.7 s were 1.2 until the first read of reviews, 5.5 of reads, 3.1 for the commits and the start of the push, and 0.8 in the push.
+  Reading only the timeline and `/statuses` would take 2.5 s. It was not built, because it would still miss 5 s and would trust the record of pushes.
+- **Labels behind a group.** The guess about SQLite was wrong. Their webhooks were delivered at once, but two labels were first read when the group ended. A landed commit's
+  `#N` changes that pull request's version, so the next poll promoted the whole group to immediate work. It no longer does. The fix has a test, but followed the run.
+- **A failover** would have read 714 queued pull requests with 4 requests each, and 570 verdicts with 2. A new leader now reads the 24 latest versions, one further queued pull
+  request every 10 s, and the verdicts near the newest or a labelled one. Two minutes still had 2,068 requests, with 100 waiting pull requests, 49 labels and 26 verdicts.
+- The run's own report subtracted the verdicts of overtaken dependencies, which gave negative delays. The published delays until shown as merged were recomputed without those.

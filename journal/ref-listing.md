@@ -29,8 +29,13 @@ bare `git push` took 4.8 s, and 1.4 s with `receive.hideRefs`, in one run each. 
 
 ## Tags
 
-A build must find the tags of an ordinary clone, and git's protocol has no digest of them. So every build still lists all tags, and **its
-bytes still grow with their number**. It now fetches them only if the listing differs, and keeps them packed. That was not timed by itself.
+A build must find the tags of an ordinary clone, and git's protocol has no digest of them. Someone must therefore list them after each
+submission, or a tag that was pushed before it can be missing.
 
-Two options were rejected by reasoning. Reusing a listing for some seconds gives a build stale tags. Asking a coordinator for a digest
-moves the listing there, and saves the host nothing below several builds a second. Tag events from the code host could remove the listing.
+| Option | Assessment |
+| --- | --- |
+| List for every build | Kept below 100 tags. A change has about five builds |
+| Reuse a listing for some seconds, or let the leader poll a digest | Not built. Both miss a tag that was pushed just before the submission |
+| List at submission, and store the digest and the time in the change | Chosen. A worker lists only if its tags have another digest and may be older |
+
+A test shows that the listing is skipped. The bytes were not measured, and those of a submission now grow with the tags.
