@@ -150,7 +150,7 @@ class BazelRecipeIT {
             String command = addWrapperToPath("'" + RECIPE_DIRECTORY + "/print_targets.py'");
             SandboxConfig sandbox = new SandboxConfig(
                     SandboxConfig.DEFAULT.type(),
-                    List.of(RECIPE_DIRECTORY),
+                    List.of(RECIPE_DIRECTORY.getParent()),
                     List.of(directory),
                     List.of(),
                     Optional.empty());
