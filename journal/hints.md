@@ -25,6 +25,8 @@ Changes that landed before the build are not matched: the planner cannot act on 
 The 16 ran on a cluster, at about a minute each on four cores, most of it for the builds that pass before the failure. That run was
 stopped there. The other 8 ran as one build each on a worker, with the planted change as the head.
 
+A later run completed all 24 trials on a cluster, with seed 1. The first hint was planted in 24, and every planted change was hinted in 23.
+
 In a pair, the first hint is the change that added the use, whether it is the earlier or the later one. The misses are declarations
 whose file or identifier several other changes edit too. Searching only removed lines should separate those, and is untried.
 Hints after the second are mostly wrong.

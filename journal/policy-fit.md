@@ -61,9 +61,28 @@ target" has it, as `SuspectProbe`.
 A trace of `wide-opaque` showed 2,700 discards of failures: a few wide defects had looked like a partial outage, and without their
 failures they never got a verdict. That run's p99 was 112 instead of 55. Where builds name no target, an outage now needs a failed check.
 
+## Prototypes that tied
+
+Each ran alone with the parameters of stage 5, without a refit, on seeds from 7,001 (Jest: from 26). The figures are changes in p99, with
+standard errors. None was kept, and their code is not in the history.
+
+| Prototype | `mixed`, 200 seeds | `peak`, 48 | Jest, 24 |
+| --- | --- | --- | --- |
+| Completion times from 64 rollouts of the posterior's samples, instead of the forecast | +1.0% (1.0) | +0.4% (1.1) | +0.2% (1.2) |
+| A path's value weighted by how often its rollouts leave the head unblocked | +0.6% (0.9) | +1.1% (1.0) | +0.6% (1.6) |
+| Both, without the feature weights | +7.2% (1.0) | +6.4% (1.1) | +11.3% (2.7) |
+| Neither, without the feature weights | +7.3% (1.0) | +6.0% (1.2) | +9.0% (1.8) |
+| Sweeps 2.2 times as often | -0.4% (1.0) | -0.3% (0.9) | +1.5% (1.8) |
+| Ten times the prior for a pair that modifies a common target | -0.4% (1.0) | | |
+| A held change keeps its passes on the targets that do not fail | -0.1% (0.3) | | |
+
+Rollouts do not replace what the feature weights have learned, and cost 20 to 30% more CPU time. Keeping passes gave +3.0% (2.5) on 36 seeds
+of `intermittent`.
+
 ## What remains
 
 - The real graphs gain far less than `mixed`. Their changes affect 50 to 130 targets, so builds are long, 3 to 5% of them flake, and the
   budget is exhausted. Their slowest landings wait for a flaked build or for a change with a prerequisite.
 - `root-edits` is limited by chains of changes that affect everything.
-- Not tried: one allocator that values builds by rollouts of the samples, and a prior from the targets that a change modifies.
+- Not tried: a rollout for each candidate build.
+- A sixth stage of 17,550 pairs, with 24 more feature weights, was not evaluated and is not applied.

@@ -8,7 +8,6 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.MainlineEventVisitor;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.QueueEventVisitor;
-import io.mergeq.core.mainline.HoldReason;
 
 /** Translates every type of event into calls of a {@link QueueObserver}. */
 public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEventVisitor, AttributionEventVisitor {
@@ -68,7 +67,7 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(MainlineEvent.ChangeHeld event) {
-        if (event.reason() == HoldReason.SUSPECTED || event.reason() == HoldReason.PREREQUISITE_HELD) {
+        if (event.reason().isCausedBySuspect()) {
             observer.observeSuspectHold(event.change());
         } else {
             observer.observeDeparture(event.change(), null);

@@ -30,4 +30,8 @@ public record ReplicationStatus(
     public ReplicationStatus {
         awaitedPeerIds = List.copyOf(awaitedPeerIds);
     }
+
+    public boolean isLeader() {
+        return role == Role.LEADER;
+    }
 }

@@ -6,7 +6,6 @@ import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.git.GitException;
 import io.mergeq.git.targets.TargetAnalyzer;
-import io.mergeq.replication.ReplicationStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -49,7 +48,8 @@ public final class TargetGraphCheck implements AutoCloseable {
         TargetGraphCheck check =
                 new TargetGraphCheck(service, analyzer, config.targetCommand().isPresent());
         health.addCheck(
-                HealthProblem.Kind.TARGET_GRAPH_INVALID, () -> check.problem.filter(message -> check.isLeader()));
+                HealthProblem.Kind.TARGET_GRAPH_INVALID,
+                () -> check.problem.filter(message -> service.getNodeStatus().isLeader()));
         Future<?> unused = check.executor.scheduleWithFixedDelay(
                 check::checkMainline, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
         return check;
@@ -62,7 +62,7 @@ public final class TargetGraphCheck implements AutoCloseable {
 
     private void checkMainline() {
         try {
-            String commit = isLeader()
+            String commit = service.getNodeStatus().isLeader()
                     ? service.readCopy(
                                     (queue, submissions) -> queue.getMainline().getCommit())
                             .join()
@@ -87,9 +87,5 @@ public final class TargetGraphCheck implements AutoCloseable {
         return failureCount != checkedFailureCount
                 || Instant.now().isAfter(retryTime)
                 || (!commit.equals(checkedCommit) && (!usesCommand || problem.isPresent()));
-    }
-
-    private boolean isLeader() {
-        return service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
     }
 }

@@ -15,7 +15,7 @@ record HealthRoutes(QueueService service) {
         return new NodeStatus(
                 status.nodeId(),
                 status.ready(),
-                status.role() == ReplicationStatus.Role.LEADER,
+                status.isLeader(),
                 status.leaderId().orElse(null),
                 status.awaitedPeerIds());
     }

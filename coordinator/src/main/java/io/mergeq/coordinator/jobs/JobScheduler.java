@@ -15,7 +15,6 @@ import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
-import io.mergeq.replication.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,7 +73,10 @@ public final class JobScheduler implements AutoCloseable {
                 scheduler::runStep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         health.addCheck(
                 HealthProblem.Kind.CI_UNAVAILABLE,
-                () -> scheduler.tracker.filter(launches -> scheduler.isLeader()).flatMap(LaunchTracker::findProblem));
+                () -> scheduler
+                        .tracker
+                        .filter(launches -> service.getNodeStatus().isLeader())
+                        .flatMap(LaunchTracker::findProblem));
         return scheduler;
     }
 
@@ -84,13 +86,9 @@ public final class JobScheduler implements AutoCloseable {
         launchThreads.shutdownNow();
     }
 
-    private boolean isLeader() {
-        return service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
-    }
-
     private void runStep() {
         try {
-            if (isLeader()) {
+            if (service.getNodeStatus().isLeader()) {
                 JobSessions sessions = service.readState(JobSessions::readQueue).join();
                 tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
                 long usefulCount = sessions.claimedSessions().size()

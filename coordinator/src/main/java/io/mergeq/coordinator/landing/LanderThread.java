@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.loop.Backoff;
-import io.mergeq.replication.ReplicationStatus;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +60,7 @@ public final class LanderThread implements AutoCloseable {
     }
 
     private void runStep() throws InterruptedException, ExecutionException {
-        if (service.getNodeStatus().role() != ReplicationStatus.Role.LEADER) {
+        if (!service.getNodeStatus().isLeader()) {
             Thread.sleep(MIN_BACKOFF_MS);
             return;
         }

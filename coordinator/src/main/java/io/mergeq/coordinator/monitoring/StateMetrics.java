@@ -34,10 +34,7 @@ final class StateMetrics {
         this.registry = registry;
         this.service = service;
         addNodeGauge("mergeq.ready", "1 if this coordinator serves clients", status -> status.ready() ? 1 : 0);
-        addNodeGauge(
-                "mergeq.leader",
-                "1 if this coordinator leads",
-                status -> status.role() == ReplicationStatus.Role.LEADER ? 1 : 0);
+        addNodeGauge("mergeq.leader", "1 if this coordinator leads", status -> status.isLeader() ? 1 : 0);
         addNodeGauge("mergeq.raft.term", "Current Raft term", ReplicationStatus::term);
         addNodeGauge("mergeq.raft.applied.index", "Last applied log index", ReplicationStatus::appliedIndex);
         addSeries("mergeq.pending.changes", "Changes in the queue", queue -> queue.countPendingAndHeldChanges());

@@ -23,7 +23,6 @@ import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.replication.ReplicationStatus;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -124,7 +123,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
     }
 
     private synchronized void updateLoop() {
-        boolean leads = !executor.isShutdown() && service.getNodeStatus().role() == ReplicationStatus.Role.LEADER;
+        boolean leads = !executor.isShutdown() && service.getNodeStatus().isLeader();
         if (leads && loop == null) {
             loop = ReconcilerLoop.start(host, reader, queue, config);
         } else if (!leads && loop != null) {

@@ -54,9 +54,7 @@ final class WaitClassifier {
         String remoteError = queue.getMainline().getRemoteError();
         Optional<HealthProblem> hostProblem = health.findProblem(HealthProblem.Kind.CODE_HOST_UNAVAILABLE);
         if (isInOutage(queue, change)
-                && (hold == null
-                        ? VerdictRules.findEligiblePass(change) == null
-                        : hold == HoldReason.SUSPECTED || hold == HoldReason.PREREQUISITE_HELD)) {
+                && (hold == null ? VerdictRules.findEligiblePass(change) == null : hold.isCausedBySuspect())) {
             return new WaitStatus(
                     WaitReason.OUTAGE, "Builds fail without this change too. It is built again when they recover.");
         } else if (hold == HoldReason.MAINLINE_BROKEN) {

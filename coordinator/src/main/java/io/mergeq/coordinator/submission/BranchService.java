@@ -13,7 +13,6 @@ import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.submission.SubmissionQueue;
 import io.mergeq.git.submission.SubmissionResult;
 import io.mergeq.git.targets.TargetAnalyzer;
-import io.mergeq.replication.ReplicationStatus;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -119,7 +118,7 @@ public final class BranchService implements AutoCloseable {
                 warmedUp = true;
                 submitter.warmUpCaches(mainlineCommit);
             }
-            if (service.getNodeStatus().role() == ReplicationStatus.Role.LEADER) {
+            if (service.getNodeStatus().isLeader()) {
                 pins.deleteUnusedPins();
             }
             maintainedEventSequence = eventSequence;

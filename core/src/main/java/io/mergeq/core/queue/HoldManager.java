@@ -102,7 +102,8 @@ public final class HoldManager {
     }
 
     private boolean isDueSuspect(PendingChange change) {
-        return (change.holdReason == HoldReason.SUSPECTED || change.holdReason == HoldReason.PREREQUISITE_HELD)
+        return change.holdReason != null
+                && change.holdReason.isCausedBySuspect()
                 && !hasHeldParent(change)
                 && (hasUrgentMember(change) || !hasFormerDependency(change));
     }
