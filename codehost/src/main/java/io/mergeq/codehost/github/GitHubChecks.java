@@ -39,7 +39,8 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
                         List.of(
                                 node.path("name"),
                                 node.path("context"),
-                                node.path("checkSuite"),
+                                node.at("/checkSuite/app"),
+                                identifyWorkflow(node.path("checkSuite")),
                                 node.path("isRequired")),
                         node));
         return List.copyOf(latestByJob.values());
@@ -66,6 +67,11 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
         };
     }
 
+    /** A hidden workflow is identified by its suite, so that its run cannot replace a failed run of another workflow. */
+    private static JsonNode identifyWorkflow(JsonNode suite) {
+        return suite.path(suite.hasNonNull("workflowRun") ? "workflowRun" : "databaseId");
+    }
+
     private long findAppId(JsonNode check) {
         JsonNode creator = check.path("creator");
         if (check.has("context") && !GitHubActors.isApp(creator)) {
@@ -84,7 +90,7 @@ record GitHubChecks(GitHubApi api, GitHubActors actors) {
                 nodes {
                   ... on CheckRun {
                     databaseId name conclusion title detailsUrl isRequired(pullRequestNumber: %2$d)
-                    checkSuite { app { databaseId } workflowRun { event workflow { databaseId } } }
+                    checkSuite { databaseId app { databaseId } workflowRun { event workflow { databaseId } } }
                   }
                   ... on StatusContext { context state isRequired(pullRequestNumber: %2$d) creator { __typename login } }
                 }

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, JsonClient administrator) {
     private static final List<String> WRITE_PERMISSIONS = List.of("contents", "pull_requests", "checks", "workflows");
-    private static final List<String> READ_PERMISSIONS = List.of("statuses", "administration");
+    private static final List<String> READ_PERMISSIONS = List.of("statuses", "administration", "actions");
     private static final List<String> EVENTS = List.of("pull_request", "pull_request_review", "check_run", "status");
 
     List<SetupRequirement> listRequirements(List<URI> webhookUrls) {

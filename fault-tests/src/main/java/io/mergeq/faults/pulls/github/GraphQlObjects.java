@@ -190,14 +190,30 @@ record GraphQlObjects(RepositoryModel model, String repositoryUrl) {
                                 .baseBranch
                                 .equals("main"),
                 "checkSuite",
-                Map.of(
-                        "app",
-                        model.settings.isVisibleApp(run.appId())
-                                ? Map.of("databaseId", run.appId())
-                                : GraphQlEndpoint.FORBIDDEN)));
+                createCheckSuite(run)));
         if (stored.has("conclusion")) {
             fields.put("conclusion", Ascii.toUpperCase(stored.path("conclusion").asText()));
         }
         return fields;
+    }
+
+    /** An App has one suite per commit, unless a test sets {@code suite_id}. A {@code workflow_id} of 0 is hidden. */
+    private Map<String, Object> createCheckSuite(RepositoryModel.CheckRun run) {
+        Map<String, Object> suite = new HashMap<>(Map.of(
+                "databaseId",
+                run.fields().path("suite_id").asInt(run.appId()),
+                "app",
+                model.settings.isVisibleApp(run.appId())
+                        ? Map.of("databaseId", run.appId())
+                        : GraphQlEndpoint.FORBIDDEN));
+        if (run.fields().has("workflow_id")) {
+            int workflowId = run.fields().path("workflow_id").asInt();
+            suite.put(
+                    "workflowRun",
+                    workflowId == 0
+                            ? GraphQlEndpoint.FORBIDDEN
+                            : Map.of("event", "pull_request", "workflow", Map.of("databaseId", workflowId)));
+        }
+        return suite;
     }
 }

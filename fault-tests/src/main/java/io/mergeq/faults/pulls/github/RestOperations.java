@@ -29,6 +29,8 @@ record RestOperations(RepositoryModel model, String installationToken) {
                     "write",
                     "statuses",
                     "read",
+                    "actions",
+                    "read",
                     "administration",
                     "read"),
             "events",

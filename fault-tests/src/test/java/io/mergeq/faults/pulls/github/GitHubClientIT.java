@@ -216,6 +216,16 @@ class GitHubClientIT {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 1, true", "1, 2, false", "0, 0, false"})
+    void passedJobReplacesAFailedOneOnlyInTheSameWorkflow(
+            int failedWorkflowId, int passedWorkflowId, boolean expectedPassed) {
+        addCheckRun(RepositoryModel.CI_APP_ID, "failure", Map.of("suite_id", 1, "workflow_id", failedWorkflowId));
+        addCheckRun(RepositoryModel.CI_APP_ID, "success", Map.of("suite_id", 2, "workflow_id", passedWorkflowId));
+        assertThat(findUnmetRequirement().orElse(""))
+                .isEqualTo(expectedPassed ? "" : "required check ci/lint has failed");
+    }
+
+    @ParameterizedTest
     @CsvSource({"renovate[bot], true", "private[bot], true", "ada[bot], false"})
     void appMayQueueUnlessItIsKnownToLackWritePermission(String login, boolean expectedCanWrite) {
         server.editModel(model -> model.settings.publicApps.putAll(Map.of(
@@ -289,10 +299,13 @@ class GitHubClientIT {
     }
 
     private void addCheckRun(int appId, String conclusion) {
-        server.editModel(model -> model.createCheckRun(
-                appId,
-                Json.MAPPER.valueToTree(
-                        Map.of("name", TestHost.REQUIRED_CHECK, "head_sha", commit, "conclusion", conclusion))));
+        addCheckRun(appId, conclusion, Map.of());
+    }
+
+    private void addCheckRun(int appId, String conclusion, Map<String, Integer> suiteFields) {
+        ObjectNode fields = Json.MAPPER.valueToTree(suiteFields);
+        fields.put("name", TestHost.REQUIRED_CHECK).put("head_sha", commit).put("conclusion", conclusion);
+        server.editModel(model -> model.createCheckRun(appId, fields));
     }
 
     private PullRequest readPullRequest() {
