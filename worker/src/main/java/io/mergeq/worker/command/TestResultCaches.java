@@ -1,5 +1,6 @@
 package io.mergeq.worker.command;
 
+import com.google.common.collect.Maps;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
@@ -17,14 +18,21 @@ final class TestResultCaches {
     /** Its options take precedence over the workspace's, and also apply to a remote cache. */
     private static final String BAZEL_FILE_NAME = ".bazelrc";
 
-    private static final String MAVEN_VARIABLE = "MAVEN_OPTS";
+    private static final String GRADLE_FILE_NAME = ".gradle/init.d/mergeq-mainline-check.gradle";
+
+    /** A task that is never up to date is not loaded from the build cache either. */
+    private static final String GRADLE_SCRIPT =
+            "gradle.beforeProject { it.tasks.withType(AbstractTestTask).configureEach { outputs.upToDateWhen { false } } }\n";
+
+    private static final Map<String, String> OPTIONS_BY_VARIABLE =
+            Map.of("MAVEN_OPTS", "-Dmaven.build.cache.skipCache=true", "GOFLAGS", "-count=1");
 
     private TestResultCaches() {}
 
     /** Returns the variables to add to {@code environment}. */
     static Map<String, String> createVariables(Map<String, String> environment) {
-        return Map.of(
-                MAVEN_VARIABLE, environment.getOrDefault(MAVEN_VARIABLE, "") + " -Dmaven.build.cache.skipCache=true");
+        return Map.copyOf(Maps.transformEntries(
+                OPTIONS_BY_VARIABLE, (name, option) -> environment.getOrDefault(name, "") + " " + option));
     }
 
     static void addSettings(CacheLayer layer) throws IOException {
@@ -37,9 +45,14 @@ final class TestResultCaches {
         }
         Files.writeString(
                 file, "\ntest --nocache_test_results\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Path script = layer.getUpperDirectory().resolve(GRADLE_FILE_NAME);
+        Files.createDirectories(script.getParent());
+        Files.writeString(script, GRADLE_SCRIPT);
     }
 
     static void removeSettings(CacheLayer layer) throws IOException, InterruptedException {
-        FileTrees.deletePaths(layer.getUpperDirectory().resolve(BAZEL_FILE_NAME));
+        FileTrees.deletePaths(
+                layer.getUpperDirectory().resolve(BAZEL_FILE_NAME),
+                layer.getUpperDirectory().resolve(GRADLE_FILE_NAME));
     }
 }

@@ -65,6 +65,39 @@ class CachedTestResultsIT {
     }
 
     @Test
+    void checkIgnoresTheTestResultsOfGo() throws Exception {
+        assumeInstalled("go");
+        remote.pushToMainline(Map.of("go.mod", "module example\n", "service_test.go", """
+                package example
+                import ("os"; "testing")
+                func TestService(t *testing.T) { if _, e := os.Stat("%s"); e != nil { t.Fatal(e) } }
+                """.formatted(service)));
+
+        assertOnlyTheCheckFails("go build ./...\ngo test ./...");
+    }
+
+    @Test
+    void checkIgnoresTheTestResultsOfGradle() throws Exception {
+        assumeInstalled("gradle");
+        remote.pushToMainline(Map.of(
+                "settings.gradle",
+                "",
+                "build.gradle",
+                """
+                plugins { id 'java' }
+                test {
+                    def service = new File('%s')
+                    if (it.hasProperty('failOnNoDiscoveredTests')) { failOnNoDiscoveredTests = false }
+                    doFirst { assert service.exists() }
+                }
+                """.formatted(service),
+                "src/test/java/Example.java",
+                "class Example {}"));
+
+        assertOnlyTheCheckFails("gradle --offline --build-cache test");
+    }
+
+    @Test
     void bazelRecipeReportsTheFailedTargets() throws Exception {
         String prefix = createBazelWorkspace("""
                 script_test(name = 'passing', script = 'true')
@@ -136,6 +169,11 @@ class CachedTestResultsIT {
         readablePaths.add(Path.of(installation));
         return "bazel() { command bazel --install_base='%s' --output_user_root=\"$HOME/bazel\" \"$@\"; }\n"
                 .formatted(installation);
+    }
+
+    /** For a program that CI does not install. */
+    private void assumeInstalled(String program) throws Exception {
+        assumeTrue(!findOutput("command -v " + program + " || true").isEmpty(), program + " is not installed");
     }
 
     /** Skips the test if {@code command} fails, except in CI. */
