@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.mergeq.core.ledger.BuildRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
@@ -32,7 +33,7 @@ public final class CloneRefs {
     private volatile @Nullable FetchedTags fetchedTags;
 
     /** The result of the latest update, which started after {@code fundedAtMs} on the leader's clock. */
-    private record FetchedTags(int generation, String digest, long fundedAtMs) {
+    private record FetchedTags(int generation, String digest, long fundedAtMs, String mainlineCommit) {
         boolean coversVersion(TagVersion version) {
             return digest.equals(version.digest())
                     || version.listedAtMs() + MAX_COORDINATOR_CLOCK_SKEW.toMillis() < fundedAtMs;
@@ -60,16 +61,14 @@ public final class CloneRefs {
         return Optional.of(new TagVersion(computeDigest(lines), System.currentTimeMillis()));
     }
 
-    /** Makes the mirror's tags equal to the remote's, unless they are as recent as the {@link TagVersion} of the head of {@code request}. */
+    /** Makes the mirror's tags equal to the remote's, unless they are recent enough for {@code request}, whose commits it must have. */
     public void fetchRefs(BuildRequest request) throws GitException {
-        TagVersion version = request.changes().isEmpty()
-                ? null
-                : GitChange.fromPayload(request.head().payload()).tagVersion();
+        String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
         FetchedTags known = fetchedTags;
-        if (version != null
-                && known != null
+        if (known != null
                 && known.generation() == mirror.getGeneration()
-                && known.coversVersion(version)) {
+                && coversHead(known, request)
+                && !hasDirectPush(known.mainlineCommit(), mainlineCommit)) {
             return;
         }
         long requestNs = System.nanoTime();
@@ -80,10 +79,34 @@ public final class CloneRefs {
                 Matcher line = DEFAULT_BRANCH.matcher(mirror.listRemoteRefs("HEAD"));
                 defaultBranch = line.find() ? line.group(1) : null;
             }
-            fetchedTags =
-                    new FetchedTags(generation, computeDigest(getLocalTags().lines()), request.fundedAtMs());
+            fetchedTags = new FetchedTags(
+                    generation, computeDigest(getLocalTags().lines()), request.fundedAtMs(), mainlineCommit);
             return true;
         });
+    }
+
+    private static boolean coversHead(FetchedTags known, BuildRequest request) {
+        TagVersion version = request.changes().isEmpty()
+                ? null
+                : GitChange.fromPayload(request.head().payload()).tagVersion();
+        return version != null && known.coversVersion(version);
+    }
+
+    /** A commit that bypassed the queue may need tags that are newer than every submission. */
+    private boolean hasDirectPush(String oldCommit, String newCommit) throws GitException {
+        return !oldCommit.equals(newCommit)
+                && !mirror.getGit()
+                        .runCommand(
+                                "rev-list",
+                                "--max-count=1",
+                                "--first-parent",
+                                "--ignore-missing",
+                                "--invert-grep",
+                                "--grep=^" + SquashedMessage.CHANGE_ID_PREFIX,
+                                newCommit,
+                                "^" + oldCommit)
+                        .output()
+                        .isEmpty();
     }
 
     /** Concurrent callers, which hold {@code lock}, share a listing that starts after their {@code requestNs}. */

@@ -10,6 +10,7 @@ import io.mergeq.git.CloneRefs;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
+import io.mergeq.git.SquashedMessage;
 import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
@@ -49,7 +50,7 @@ class CheckoutContentTest {
     }
 
     @Test
-    void listsManyTagsOnlyForAChangeThatWasSubmittedWithOthers() throws IOException {
+    void listsManyTagsOnlyAfterASubmissionWithOthersOrADirectPush() throws IOException {
         GitChange change = remote.createBranch("a", Map.of("a", "1"));
         remote.getRemoteGit()
                 .runWithInput(
@@ -70,6 +71,14 @@ class CheckoutContentTest {
                     change.withTagVersion(coordinatorRefs.readTagVersion().orElseThrow());
             assertThat(runBuild(fixture, earlier)).endsWith("\n100\nmergeq: passed\n");
             assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
+
+            remote.getRemoteGit().runCommand("tag", "release", "main");
+            remote.checkOutRevision("main");
+            remote.writeFiles(Map.of("landed", "1"));
+            remote.commitAndPush("main", "Land\n\n" + SquashedMessage.CHANGE_ID_PREFIX + "landed");
+            assertThat(runBuild(fixture, later)).endsWith("\n101\nmergeq: passed\n");
+            remote.pushToMainline(Map.of("version", "2"));
+            assertThat(runBuild(fixture, later)).endsWith("\n102\nmergeq: passed\n");
         }
     }
 
