@@ -38,7 +38,7 @@ class QueueStateMachinePropertyTest {
         ReferenceModel model = new ReferenceModel();
         Consumer<Command> applyAndCheck = command -> {
             machine.applyCommand(queue.getTimeMs() + 1_000, command).events().forEach(model::applyEvent);
-            model.checkInvariants(queue);
+            new ModelComparison(model).checkInvariants(queue);
         };
         applyAndCheck.accept(INITIALIZATION);
         RandomCommands commands = new RandomCommands(new SplittableRandom(seed), queue);

@@ -6,24 +6,18 @@ import io.mergeq.core.command.Command;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
-import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
-import io.mergeq.core.ledger.BuildState;
-import io.mergeq.core.ledger.SlotLedger;
-import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.FinalState;
-import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,32 +26,30 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Rebuilds the queue from its events by brute force, and checks the promises against that copy. */
+/** Rebuilds the queue from its events by brute force, and checks each funding and verdict against that copy. */
 final class ReferenceModel {
-    private final Map<ChangeId, ChangeSpec> specs = new LinkedHashMap<>();
-    private final List<ChangeId> order = new ArrayList<>();
+    final Map<ChangeId, ChangeSpec> specs = new LinkedHashMap<>();
+    final List<ChangeId> order = new ArrayList<>();
     private final Set<ChangeId> urgentChanges = new HashSet<>();
     private final Map<Long, ChangeId> idsBySequence = new HashMap<>();
-    private final Map<ChangeId, FinalState> finalStates = new HashMap<>();
-    private final Map<BuildId, ModelBuild> builds = new HashMap<>();
-    private final Map<BuildId, BuildReport> reports = new HashMap<>();
-    private final Set<BuildId> chargedBuilds = new HashSet<>();
-    private final Set<BuildId> runningBuilds = new HashSet<>();
+    final Map<ChangeId, FinalState> finalStates = new HashMap<>();
+    final Map<BuildId, ModelBuild> builds = new HashMap<>();
+    final Map<BuildId, BuildReport> reports = new HashMap<>();
+    final Set<BuildId> chargedBuilds = new HashSet<>();
+    final Set<BuildId> runningBuilds = new HashSet<>();
     private final List<ChangeId> mainline = new ArrayList<>();
     private final Map<ChangeId, Integer> requiredPassCounts = new HashMap<>();
     private final Set<BuildId> invalidatedBuilds = new HashSet<>();
-    private final Set<String> quarantinedWorkers = new HashSet<>();
-    private int budget;
+    final Set<String> quarantinedWorkers = new HashSet<>();
+    int budget;
 
     private boolean paused;
     private boolean pauseAllowsUrgent;
 
     /** Moves update {@code dependencies}, and add to {@code overtaken} the included changes that they reorder. */
-    private record ModelBuild(
-            BuildSpec spec, List<ChangeId> included, Set<ChangeId> dependencies, Set<ChangeId> overtaken) {}
+    record ModelBuild(BuildSpec spec, List<ChangeId> included, Set<ChangeId> dependencies, Set<ChangeId> overtaken) {}
 
     void applyEvent(QueueEvent event) {
         if (event instanceof QueueEvent.ChangeAccepted accepted) {
@@ -117,96 +109,6 @@ final class ReferenceModel {
         }
     }
 
-    /** Checks the invariants that hold between transitions. */
-    void checkInvariants(QueueView queue) {
-        assertThat(getIds(queue.getPendingChanges())).isEqualTo(order);
-        assertThat(getIds(queue.listChangesByAuthor("author"))).isEqualTo(getIds(queue.getPendingAndHeldChanges()));
-        assertThat(order)
-                .isEqualTo(specs.keySet().stream()
-                        .filter(order::contains)
-                        .sorted(Comparator.comparing(id -> !isPrioritized(id)))
-                        .toList());
-        assertThat(queue.listChangesByAuthor("other")).isEmpty();
-        for (PendingChange change : queue.getPendingChanges()) {
-            checkEdges(change);
-        }
-        SlotLedger ledger = queue.getLedger();
-        assertThat(ledger.getChargedBuilds().stream().map(Build::getId).collect(Collectors.toSet()))
-                .isEqualTo(chargedBuilds);
-        assertThat(ledger.countRunningBuilds()).isEqualTo(runningBuilds.size());
-        for (BuildKind kind : BuildKind.values()) {
-            assertThat(ledger.countBuilds(kind, BuildState.CANCELLING))
-                    .isEqualTo(chargedBuilds.stream()
-                            .filter(id -> builds.get(id).spec().kind() == kind && !runningBuilds.contains(id))
-                            .count());
-        }
-        long workerSlotCount = 0;
-        for (WorkerSession session : ledger.getSessions()) {
-            long freeCount = session.slotCount()
-                    - chargedBuilds.stream()
-                            .filter(id -> builds.get(id).spec().session().equals(session.id()))
-                            .count();
-            assertThat(freeCount).isNotNegative();
-            if (!session.suspected()
-                    && !quarantinedWorkers.contains(session.workerName())
-                    && !ledger.getDrainedWorkers().contains(session.workerName())) {
-                workerSlotCount += freeCount;
-            }
-        }
-        assertThat(ledger.getFreeSlotCount())
-                .isEqualTo(Math.min(workerSlotCount, Math.max(0, budget - chargedBuilds.size())));
-
-        Map<List<Object>, Integer> buildCountsByPath = new HashMap<>();
-        for (BuildId id : runningBuilds) {
-            ModelBuild build = builds.get(id);
-            BuildSpec spec = build.spec();
-            if (spec.kind() == BuildKind.MAINLINE_CHECK) {
-                continue;
-            }
-            boolean refuted = !build.overtaken().isEmpty()
-                    || (spec.kind() == BuildKind.PROBE ? build.included() : build.dependencies())
-                            .stream()
-                                    .anyMatch(dependency -> finalStates.containsKey(dependency)
-                                            && !hasAssumedOutcome(build, dependency));
-            assertThat(refuted || finalStates.containsKey(spec.head()))
-                    .as("running build %s is obsolete", id)
-                    .isFalse();
-            assertThat(buildCountsByPath.merge(
-                            List.of(
-                                    spec.head(),
-                                    spec.kind(),
-                                    Set.copyOf(
-                                            spec.kind() == BuildKind.PROBE
-                                                    ? build.included()
-                                                    : filterPending(build.included()))),
-                            1,
-                            Integer::sum))
-                    .as("running builds with the path and kind of %s", id)
-                    .isLessThanOrEqualTo(spec.kind() == BuildKind.HEDGE ? 4 : 1);
-        }
-        assertThat(reports.keySet())
-                .as("builds that should have landed their heads")
-                .noneMatch(this::canLand);
-    }
-
-    private void checkEdges(PendingChange change) {
-        List<ChangeId> expected = findDependencies(change.getId());
-        assertThat(getIds(change.getDependencies())).isEqualTo(expected);
-        assertThat(change.countDependencies()).isEqualTo(expected.size());
-        assertThat(getIds(change.listNearestDependencies(2)))
-                .isEqualTo(expected.subList(Math.max(0, expected.size() - 2), expected.size()));
-        for (Build build : change.getRunningBuilds()) {
-            Map<Boolean, List<ChangeId>> partition = expected.stream()
-                    .collect(Collectors.partitioningBy(builds.get(build.getId()).included()::contains));
-            assertThat(Map.of(
-                            true,
-                            getIds(build.getIncludedDependencies()),
-                            false,
-                            getIds(build.getOmittedDependencies())))
-                    .isEqualTo(partition);
-        }
-    }
-
     private void applyHold(ChangeId held) {
         order.remove(held);
         for (ModelBuild build : builds.values()) {
@@ -245,7 +147,7 @@ final class ReferenceModel {
         }
     }
 
-    private List<ChangeId> findDependencies(ChangeId head) {
+    List<ChangeId> findDependencies(ChangeId head) {
         return order.subList(0, order.indexOf(head)).stream()
                 .filter(id -> hasConflict(head, id))
                 .toList();
@@ -255,7 +157,7 @@ final class ReferenceModel {
         return specs.get(first).targets().stream().anyMatch(specs.get(second)::affectsTarget);
     }
 
-    private boolean isPrioritized(ChangeId id) {
+    boolean isPrioritized(ChangeId id) {
         return urgentChanges.contains(id)
                 || order.stream().anyMatch(child -> id.equals(specs.get(child).parent()) && isPrioritized(child));
     }
@@ -327,7 +229,7 @@ final class ReferenceModel {
                 .isNull();
     }
 
-    private boolean canLand(BuildId id) {
+    boolean canLand(BuildId id) {
         ChangeId head = builds.get(id).spec().head();
         return isMatchingPass(id)
                 && reports.keySet().stream()
@@ -347,18 +249,14 @@ final class ReferenceModel {
                 && build.dependencies().stream().allMatch(dependency -> hasAssumedOutcome(build, dependency));
     }
 
-    private boolean hasAssumedOutcome(ModelBuild build, ChangeId dependency) {
+    boolean hasAssumedOutcome(ModelBuild build, ChangeId dependency) {
         FinalState state = finalStates.get(dependency);
         return state != null
                 && (state == FinalState.LANDED) == build.included().contains(dependency)
                 && !build.overtaken().contains(dependency);
     }
 
-    private List<ChangeId> filterPending(Collection<ChangeId> ids) {
+    List<ChangeId> filterPending(Collection<ChangeId> ids) {
         return ids.stream().filter(id -> !finalStates.containsKey(id)).toList();
-    }
-
-    private static List<ChangeId> getIds(Collection<PendingChange> changes) {
-        return changes.stream().map(PendingChange::getId).toList();
     }
 }
