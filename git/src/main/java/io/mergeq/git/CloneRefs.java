@@ -113,8 +113,8 @@ public final class CloneRefs {
     private String listRemoteTags(long requestNs) throws GitException {
         if (listingStartNs - requestNs <= 0) {
             long startNs = System.nanoTime();
-            remoteTags = mirror.readRemote(
-                            mirror.getRemoteGit(), List.of("ls-remote", "--tags", "--refs", Mirror.REMOTE))
+            remoteTags = mirror.getFetcher()
+                    .readRemote(mirror.getRemoteGit(), List.of("ls-remote", "--tags", "--refs", Mirror.REMOTE))
                     .replace('\t', ' ');
             listingStartNs = startNs;
         }
@@ -141,7 +141,7 @@ public final class CloneRefs {
     private void updateTags(String listedTags) throws GitException {
         if (!listedTags.equals(getLocalTags().lines())) {
             try {
-                mirror.mirrorRefs("+refs/tags/*:refs/tags/*");
+                mirror.getFetcher().mirrorRefs("+refs/tags/*:refs/tags/*");
                 // Each later git command would open one file for each tag. A failure only costs that time.
                 mirror.getGit().withResultCheck(result -> {}).runUnchecked("", List.of("pack-refs"));
             } finally {

@@ -60,45 +60,21 @@ public record GitChange(
     }
 
     public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
-        return new GitChange(
-                branch,
-                commit,
-                baseCommits,
-                landedCommits,
-                squashedBases,
-                stackParent,
-                newPathDigest,
-                newSubmitter,
-                newSubject,
-                tagVersion);
+        return copyBranch(stackParent, newPathDigest, newSubmitter, newSubject, tagVersion);
     }
 
     public GitChange withTagVersion(@Nullable TagVersion newTagVersion) {
-        return new GitChange(
-                branch,
-                commit,
-                baseCommits,
-                landedCommits,
-                squashedBases,
-                stackParent,
-                pathDigest,
-                submitter,
-                subject,
-                newTagVersion);
+        return copyBranch(stackParent, pathDigest, submitter, subject, newTagVersion);
     }
 
     public GitChange withStackParent(@Nullable StackParent newStackParent) {
+        return copyBranch(newStackParent, pathDigest, submitter, subject, tagVersion);
+    }
+
+    private GitChange copyBranch(
+            @Nullable StackParent parent, String digest, String user, String text, @Nullable TagVersion tags) {
         return new GitChange(
-                branch,
-                commit,
-                baseCommits,
-                landedCommits,
-                squashedBases,
-                newStackParent,
-                pathDigest,
-                submitter,
-                subject,
-                tagVersion);
+                branch, commit, baseCommits, landedCommits, squashedBases, parent, digest, user, text, tags);
     }
 
     /** Decodes {@code payload}, or throws an {@link IllegalArgumentException} if it is not that of a git change. */

@@ -2,7 +2,6 @@ package io.mergeq.git;
 
 import static io.mergeq.git.MirrorFiles.MAINLINE_REF;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,11 +9,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A bare repository that caches objects of the remote. It holds nothing that cannot be fetched again. A command that
@@ -27,22 +23,16 @@ public final class Mirror {
     /** Git's errors, with and without protocol version 2, for a commit that a reachable remote does not have. */
     public static final Pattern MISSING_COMMIT_ERROR = Pattern.compile("not our ref|unadvertised object");
 
-    private static final Duration CLONE_TIMEOUT = Duration.ofHours(1);
-    private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(10);
-
     private final Path directory;
     private final MirrorFiles files;
     private final Git uncheckedGit;
     private final MirrorRepair repair;
     private final RepairScheduler scheduler;
     private final StallDetector stallDetector;
-    private final MirrorMaintenance maintenance;
-    private final CompleteCommits completeCommits;
     private final CloneRefs cloneRefs = new CloneRefs(this);
     private final RefLister refLister = new RefLister(this);
     private final SubmoduleMirrors submodules;
-    private final ReentrantLock mainlineLock;
-    private final RemoteReadLimiter readLimiter;
+    private final MirrorFetcher fetcher;
 
     private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond) {
         this.directory = directory;
@@ -50,12 +40,18 @@ public final class Mirror {
         this.uncheckedGit = new Git(directory).withVariable("GIT_DIR", ".");
         this.repair = new MirrorRepair(files, uncheckedGit);
         this.scheduler = new RepairScheduler(repair);
-        this.completeCommits = new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration());
-        this.maintenance = new MirrorMaintenance(addDamageDetection(uncheckedGit), files, directory);
         this.stallDetector = new StallDetector(minIdleTimeout);
         this.submodules = new SubmoduleMirrors(directory, remoteUrl);
-        this.mainlineLock = new ReentrantLock(true);
-        this.readLimiter = new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE));
+        this.fetcher = new MirrorFetcher(
+                this,
+                uncheckedGit,
+                new MirrorFetcher.SharedState(
+                        files,
+                        repair,
+                        new MirrorMaintenance(addDamageDetection(uncheckedGit), files, directory),
+                        new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration()),
+                        new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE)),
+                        new ReentrantLock(true)));
     }
 
     private Mirror(Mirror other, Git uncheckedGit) {
@@ -64,12 +60,9 @@ public final class Mirror {
         this.uncheckedGit = uncheckedGit;
         this.repair = other.repair;
         this.scheduler = other.scheduler;
-        this.completeCommits = other.completeCommits;
-        this.maintenance = other.maintenance;
         this.stallDetector = other.stallDetector;
         this.submodules = other.submodules;
-        this.mainlineLock = other.mainlineLock;
-        this.readLimiter = other.readLimiter;
+        this.fetcher = other.fetcher.copyForView(this, uncheckedGit);
     }
 
     /**
@@ -159,56 +152,31 @@ public final class Mirror {
 
     /** Fetches the remote's default branch, and returns its tip. */
     public String fetchMainline() throws GitException {
-        return runWithMainlineLock(() -> {
-            fetchWithMainline(List.of()).requireSuccess();
-            String tip =
-                    getGit().runCommand("rev-parse", "--verify", MAINLINE_REF).getFirstLine();
-            completeCommits.addCommits(List.of(tip));
-            return tip;
-        });
+        return fetcher.fetchMainline();
     }
 
     /** Records that {@code commit} was pushed to the default branch, so that the next fetch need not verify it. */
     public void recordMainline(String commit) throws GitException {
-        runWithMainlineLock(() -> containsCommits(List.of(commit))
-                && uncheckedGit
-                                .runUnchecked("", List.of("update-ref", MAINLINE_REF, commit))
-                                .exitStatus()
-                        == 0);
+        fetcher.recordMainline(commit);
     }
 
     /** Fetches {@code commits} with their history, unless all of it is present. */
     public void fetchCommits(Collection<String> commits) throws GitException {
-        repairIfDamaged();
-        // Git downloads a requested commit again unless a ref reaches it, so complete ones are not requested.
-        Set<String> absentCommits = findAbsentCommits(completeCommits.findUnknownCommits(commits));
-        if (!absentCommits.isEmpty()) {
-            runWithMainlineLock(() -> fetchMissingCommits(absentCommits));
-        }
-        // An interrupted fetch can leave a commit without its trees.
-        Set<String> otherCommits = Sets.difference(Set.copyOf(commits), absentCommits);
-        if (!containsCommits(otherCommits)) {
-            runWithMainlineLock(() -> fetchMissingCommits(otherCommits));
-        }
+        fetcher.fetchCommits(commits);
     }
 
     /** Fetches {@code refspecs}, concurrently with other fetches. No other thread may use their destination refs. */
     public GitResult fetchRefs(List<String> refspecs) throws GitException {
-        return runBetweenRepairs(() -> runFetch(getRemoteGit(), refspecs));
+        return fetcher.fetchRefs(refspecs);
     }
 
-    /** Fetches all refs that {@code patterns} match, and deletes those that the remote no longer has. */
-    void mirrorRefs(String... patterns) throws GitException {
-        runBetweenRepairs(() -> runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), List.of(patterns), "--prune"))
-                .requireSuccess();
+    /** Returns whether {@code commits} and every object that they reach are present. It may walk a whole tree. */
+    public boolean containsCommits(Collection<String> commits) throws GitException {
+        return fetcher.containsCommits(commits);
     }
 
-    /** Runs {@code git}, which reads from {@link #REMOTE}, within the limit on reads, and returns its output. */
-    String readRemote(Git git, List<String> arguments) throws GitException {
-        return readLimiter
-                .runRead(() -> git.runUnchecked("", arguments))
-                .requireSuccess()
-                .output();
+    MirrorFetcher getFetcher() {
+        return fetcher;
     }
 
     /** See {@link RefLister#listRefs}. */
@@ -221,22 +189,6 @@ public final class Mirror {
         List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
         command.addAll(arguments);
         return getRemoteGit().withTimeout(timeout).runUnchecked("", command);
-    }
-
-    /** Returns whether {@code commits} and every object that they reach are present. It may walk a whole tree. */
-    public boolean containsCommits(Collection<String> commits) throws GitException {
-        List<String> arguments =
-                List.of("rev-list", "--objects", "--quiet", "--stdin", "--not", "--glob=" + MAINLINE_REF + "*");
-        Set<String> unknownCommits = completeCommits.findUnknownCommits(commits);
-        if (!unknownCommits.isEmpty()
-                && uncheckedGit
-                                .runUnchecked(joinLines(unknownCommits), arguments)
-                                .exitStatus()
-                        != 0) {
-            return false;
-        }
-        completeCommits.addCommits(unknownCommits);
-        return true;
     }
 
     /** Returns whether {@code ancestor} is {@code descendant} or one of its ancestors. Both must be present. */
@@ -262,85 +214,10 @@ public final class Mirror {
 
     /** Records that {@code commits} were just fetched, or created from fetched commits. */
     public void recordCompleteCommits(String... commits) {
-        completeCommits.addCommits(List.of(commits));
+        fetcher.recordCompleteCommits(List.of(commits));
     }
 
     ObjectFiles getObjectFiles() {
         return files.getObjects();
-    }
-
-    private Set<String> findAbsentCommits(Collection<String> commits) throws GitException {
-        if (commits.isEmpty()) {
-            return Set.of();
-        }
-        // For an absent object, the line is its id and then "missing".
-        GitResult result =
-                uncheckedGit.runUnchecked(joinLines(commits), List.of("cat-file", "--batch-check=%(objectname)"));
-        return Sets.difference(Set.copyOf(commits), result.output().lines().collect(Collectors.toSet()));
-    }
-
-    /** Returns false if another thread has fetched {@code commits} meanwhile. */
-    private boolean fetchMissingCommits(Collection<String> commits) throws GitException {
-        if (containsCommits(commits)) {
-            return false;
-        }
-        GitResult fetch = fetchWithMainline(commits);
-        // Without protocol version 2 only the tips of refs can be requested, so older mainline commits must be left
-        // out.
-        if (fetch.errorOutput().contains("unadvertised object")) {
-            fetchWithMainline(List.of()).requireSuccess();
-            List<String> missingCommits = new ArrayList<>();
-            for (String commit : commits) {
-                if (!containsCommits(List.of(commit))) {
-                    missingCommits.add(commit);
-                }
-            }
-            fetch = fetchWithMainline(missingCommits);
-        }
-        fetch.requireSuccess();
-        completeCommits.addCommits(commits);
-        return true;
-    }
-
-    /** Updates the mainline ref too, which tells the remote what the next fetch can omit. */
-    private GitResult fetchWithMainline(Collection<String> commits) throws GitException {
-        List<String> refspecs = Stream.concat(Stream.of("+HEAD:" + MAINLINE_REF), commits.stream())
-                .toList();
-        // With --keep even a small clone is stored as a pack, which git syncs. Without a commit graph, which
-        // git otherwise writes only in a garbage collection, each search for a merge base parses commits.
-        return getGit().runCommand("for-each-ref", MAINLINE_REF).output().isEmpty()
-                ? runFetch(getRemoteGit().withTimeout(CLONE_TIMEOUT), refspecs, "--keep", "--write-commit-graph")
-                : runFetch(getRemoteGit().withTimeout(FETCH_TIMEOUT), refspecs);
-    }
-
-    private GitResult runFetch(Git git, List<String> refspecs, String... options) throws GitException {
-        maintenance.requestRun();
-        for (String refspec : refspecs) {
-            if (refspec.contains(":")) {
-                files.deleteRefLock(refspec.substring(refspec.indexOf(':') + 1));
-            }
-        }
-        List<String> arguments = new ArrayList<>(
-                List.of("fetch", "--quiet", "--no-write-fetch-head", "--no-show-forced-updates", "--stdin", REMOTE));
-        arguments.addAll(List.of(options));
-        GitResult fetch = readLimiter.runRead(() -> git.runUnchecked(joinLines(refspecs), arguments));
-        // In this case git keeps the old value of the ref, and exits with status 0.
-        if (fetch.errorOutput().contains("shallow roots are not allowed")) {
-            throw new GitException("the remote is a shallow repository, but mergeq needs its whole history");
-        }
-        return fetch;
-    }
-
-    private <T> T runWithMainlineLock(GitTask<T> task) throws GitException {
-        return GitTask.runWithLock(mainlineLock, () -> runBetweenRepairs(task));
-    }
-
-    private <T> T runBetweenRepairs(GitTask<T> task) throws GitException {
-        repairIfDamaged();
-        return GitTask.runWithLock(repair.getSharedLock(), task);
-    }
-
-    private static String joinLines(Collection<String> lines) {
-        return lines.stream().distinct().map(line -> line + "\n").collect(Collectors.joining());
     }
 }

@@ -45,7 +45,7 @@ final class RefLister {
         }
         List<String> arguments = new ArrayList<>(List.of("ls-remote", "--symref", Mirror.REMOTE));
         Stream.of(prefixes).forEach(prefix -> arguments.add(prefix + "*"));
-        return mirror.readRemote(mirror.getRemoteGit(), arguments);
+        return mirror.getFetcher().readRemote(mirror.getRemoteGit(), arguments);
     }
 
     private String traceListing(String... prefixes) throws GitException {
@@ -55,7 +55,8 @@ final class RefLister {
         // The suffix makes the mirror delete a file that a killed process left.
         Path file = mirror.getDirectory().resolve("trace-" + UUID.randomUUID() + ".lock");
         try {
-            mirror.readRemote(mirror.getRemoteGit().withVariable("GIT_TRACE_PACKET", file.toString()), arguments);
+            mirror.getFetcher()
+                    .readRemote(mirror.getRemoteGit().withVariable("GIT_TRACE_PACKET", file.toString()), arguments);
             return Files.readString(file, ISO_8859_1);
         } catch (GitException e) {
             throw e;

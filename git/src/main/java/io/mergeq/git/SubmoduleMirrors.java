@@ -41,7 +41,7 @@ public final class SubmoduleMirrors {
         Mirror mirror = openMirror(resolvedUrl);
         synchronized (mirror) {
             if (!mirror.containsCommits(List.of(commit))) {
-                mirror.mirrorRefs("+refs/heads/*:refs/remotes/origin/*", "+refs/tags/*:refs/tags/*");
+                mirror.getFetcher().mirrorRefs("+refs/heads/*:refs/remotes/origin/*", "+refs/tags/*:refs/tags/*");
                 GitResult fetch = mirror.fetchRefs(List.of("+" + commit + ":" + MirrorFiles.MAINLINE_REF));
                 if (Mirror.MISSING_COMMIT_ERROR.matcher(fetch.errorOutput()).find()) {
                     throw new GitException(INVALID_SUBMODULE + ": " + url + " does not have commit " + commit);
