@@ -22,11 +22,16 @@ public record Credentials(
         return new Credentials(peerToken, Optional.empty(), UserDirectory.of(users), Map::of);
     }
 
-    /** Returns false for a ticket, which CI systems display and which therefore authenticates no call. */
+    /** Returns whether {@code token} is authentic, is not revoked and {@linkplain #authenticatesCalls authenticates calls}. */
     public boolean isWorkerToken(String token) {
         return findWorkerCredential(token)
-                .filter(credential -> credential.kind() != WorkerCredential.Kind.TICKET)
+                .filter(Credentials::authenticatesCalls)
                 .isPresent();
+    }
+
+    /** Returns false for a ticket, which CI systems display. */
+    public static boolean authenticatesCalls(WorkerCredential credential) {
+        return credential.kind() != WorkerCredential.Kind.TICKET;
     }
 
     /** Returns what {@code token} states, if it is authentic and not revoked. */

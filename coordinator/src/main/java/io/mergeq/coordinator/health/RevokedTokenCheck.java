@@ -36,17 +36,18 @@ public final class RevokedTokenCheck {
 
     /** Like {@link Credentials#isWorkerToken}. Only a token that this cluster signed is remembered. */
     public boolean authenticateToken(String token) {
-        credentials.findSignedCredential(token).ifPresent(credential -> {
-            if (credentials.isRevoked(credential)) {
-                Duration retention =
-                        credential.kind() == WorkerCredential.Kind.WORKER ? WORKER_RETENTION : JOB_RETENTION;
-                expirationsByName.put(
-                        credential.getHolderName(), clock.instant().plus(retention));
-            } else {
-                expirationsByName.remove(credential.getHolderName());
-            }
-        });
-        return credentials.isWorkerToken(token);
+        WorkerCredential credential = credentials.findSignedCredential(token).orElse(null);
+        if (credential == null) {
+            // The shared token of an upgraded cluster has no signature.
+            return credentials.isWorkerToken(token);
+        }
+        if (credentials.isRevoked(credential)) {
+            Duration retention = credential.kind() == WorkerCredential.Kind.WORKER ? WORKER_RETENTION : JOB_RETENTION;
+            expirationsByName.put(credential.getHolderName(), clock.instant().plus(retention));
+            return false;
+        }
+        expirationsByName.remove(credential.getHolderName());
+        return Credentials.authenticatesCalls(credential);
     }
 
     /** Names the refused workers, except those that another coordinator has accepted with a new token. */

@@ -8,6 +8,7 @@ import io.grpc.Channel;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.mainline.QueueMode;
 import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogChunk;
 import io.mergeq.protocol.logs.LogReadServiceGrpc;
@@ -86,7 +87,7 @@ public final class ClusterLogStore implements BuildLogReader {
     private boolean isRunningCommand(BuildId id) throws IOException {
         try {
             return service.readState(view -> view.getLedger().findChargedBuild(id) != null
-                            && view.getMainline().getCommit() != null)
+                            && view.getMainline().getMode() == QueueMode.GIT)
                     .join();
         } catch (CompletionException e) {
             throw new IOException(
