@@ -188,3 +188,29 @@ differences below come from seeds and rounding. Commit `8d526e9`, the reference 
 
 The simulator gives p50 35.7 and p99 47.8 for `peak` seed 101. At commit `9023bf6` and a load average near 90, a replay at speedup 120
 gave 35.9 and 48.0, and 36.4 and 48.1 with the leader killed. At `1a8ccf1` and a load average near 25, both were within 0.1 of the simulator.
+
+## Details that the manual omits (release 0.4)
+
+A build can fail for five hidden reasons: a change's own defect on a target, a defect that shows in only some builds, a conflict
+between two changes, a change that needs one particular dependency, or a flake. The planner keeps a probability for each.
+
+- A passed build rules out the defects and conflicts that it exercised, and the prerequisites that it omitted. It does so for every
+  change in its tree, even if its path is refuted later. It halves the odds of an intermittent defect.
+- The failed builds that name one target form a group. The planner sums over every combination of causes that explains the group,
+  including that the target has just become flaky. The sum is exact for small groups. For large ones it keeps the likeliest 48 or more
+  partial explanations. Failures that name no target are grouped by their likely cause.
+- If a build's errors point to a change, that change's odds rise by as much as such hints have been right so far. Hints decide which
+  builds run and which changes are held. The probabilities that decide a verdict are computed without them.
+- The time at which a build fails counts as evidence, but only if flakes and real failures have differed in it so far.
+
+Priors are learned from final changes, and follow drift. A failure that was attributed to
+an outage, a worker or the mainline counts neither for beliefs nor for priors.
+
+| Prior | Learned from |
+| --- | --- |
+| Defect and flake probability | Lines changed, target count, author and targets. Rates per author and per target count only as far as they have predicted well |
+| Rates of conflicts, intermittent defects, prerequisites and cancellations | Recent outcomes, and the beliefs at their verdicts |
+| Build duration | Passed builds by target count, and how well one build of a change predicts its next |
+
+A restarted coordinator relearns the priors from up to 5,000 recent final changes, and the evidence from the builds of the
+pending ones. The rates of conflicts and intermittent defects start again from their defaults.

@@ -34,3 +34,10 @@ option was built.
 
 A session is revoked by its nonce. A hash of the token would not do: Java's Base64 decoder accepts it with and without padding.
 Without a majority, a session can still read its user and the coordinators' status, which the page needs to show the outage.
+
+## Details that the manual omits (release 0.4)
+
+Every coordinator serves the page at `/`. `mergeq web [ID]` prints a link that signs you in; it works once, within 5 minutes. You
+can also paste your token, or sign in through the code host. The browser stores only a session, which lasts at most 7 days and ends
+if your token is revoked. Signing out ends it on every coordinator, together with any copy, such as the session of the `mergeq login` from
+which you opened the page. That needs a majority of the coordinators, and the page warns if none answered.

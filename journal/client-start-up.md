@@ -24,3 +24,8 @@ versions alternated, with 15 commands in each run.
 Pinned to two cores of a busy machine, the means were 497, 517 and 537 ms for an older build, and 462, 438 and 464 ms
 after. The guess that archiving picocli would remove its 0.2 s was wrong: about 0.16 s still pass between `Main` and the
 command's class, which include annotation proxies. Building the command model without annotations is untried.
+
+## Details that the manual omits (release 0.4)
+
+The first command after an installation takes a few seconds longer, because it caches its classes in the installation's `lib` or
+in `~/.cache/mergeq`.

@@ -55,3 +55,15 @@ those holds off. The threshold was set back to 85% by hand, because one stuck su
 - Keeping a suspect's failures valid across the hold. It would save one probe, but a restored replica would have to rebuild their trees.
 - Failing a released suspect ahead of its new dependencies, by a move in the same transition. It would never block anyone, and might
   allow earlier holds.
+
+## Details that the manual omits (release 0.4)
+
+Proof that a change is unsound can take several more builds. When a change that has passed and is late waits only for suspects, the
+planner holds each one that is probably unsound, with the `hold_reason` `suspected`. The passed change then lands.
+A change that probably has an intermittent defect is held sooner, because it fails its dependents' builds.
+
+A held suspect blocks only the changes stacked on it. Once its former dependencies are final, it returns to the end of the queue and
+is built again. It then fails on the usual evidence, or lands.
+The state machine does not fail a change while such a hold keeps an earlier change on the failed target out of its builds. It holds that
+change too, as `prerequisite_held`, and releases it behind the earlier one.
+An urgent change is never held, and a suspect is held for blocking at most three times.

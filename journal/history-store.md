@@ -77,3 +77,17 @@ RocksDB's compaction 41%, and the HTTP and state threads 6%.
 dependency is a 4-byte reference on the heap and a whole id in JSON, and a final change's event holds its builds only on the heap.
 A heap bound that keeps a page at 200,000 ids, 0.8 MB, would end a page of small events at about 3,100 instead of the documented
 10,000. Both stay.
+
+## Details that the manual omits (release 0.4)
+
+A coordinator saves a snapshot every `timings.snapshot_interval`, and earlier after 20,000 entries or a start that replayed
+at least 1,000. While a peer downloads its snapshot, it postpones the next for up to 30 minutes, so that the log keeps the
+entries that the peer needs next.
+
+Pending changes are on the heap. Final changes and events are in a RocksDB database under `history/`. Every start rebuilds
+that database from the snapshot and the later log entries, so it needs no backup. The database and the snapshot share files
+through hard links: keep the data directory on one file system that supports them. The newest final changes and events also
+stay on the heap until the thread `mergeq-history` has written them. A snapshot or a list first waits for those writes.
+
+An I/O error while applying an entry, such as a full disk, stops the coordinator. A snapshot file that is missing, corrupt or of
+an unknown version gives an error that names the file. RocksDB verifies each block of a table file whenever it reads that block.

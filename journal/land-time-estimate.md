@@ -38,3 +38,9 @@ At `21fe771`, the estimate at submission is too late by 9% on `peak` and by 15% 
 for the first 20 minutes. Trials do not model the hedges and alternative paths that the planner will fund, which is the
 untested explanation. On `overload` it is 15% too early; the backlog term assumes one build per waiting change.
 At `c8dd692` these were 7%, 16% and 12%, and the median errors at submission were 12.1%, 17.6% and 23.3%.
+
+## Details that the manual omits (release 0.4)
+
+The estimated time assumes that the change lands. It is the median of up to 200 simulated outcomes, and its range runs from the 10th
+to the 90th percentile. The range ends in "or more" if there are too many dependencies to simulate: over 400, or over 200 direct ones.
+There is no estimate before a first change has passed and finished, or while the change waits for an operator.

@@ -29,3 +29,9 @@ the test's 60 s. With it the others commit while that node has applied nothing. 
 ## The end of the replay
 `QueueMonitor` polled for readiness and used the wall clock for the events between two polls, and `ModeCheck` polled a read
 barrier. The gate now calls `LogStateMachine.onReady` before the node reports itself ready, and both use that (1bb4e4f).
+
+## Details that the manual omits (release 0.4)
+
+When the leader stops answering, the others elect a new one after `timings.election_timeout`. A leader that no majority
+answers steps down after twice that time. A coordinator does not count time during which it is itself paused or gets no CPU.
+A leader that is still replaying its log transfers the leadership to a peer that has been up to date for one election timeout.

@@ -60,3 +60,16 @@ other five needed an election, and took 1.6 to 1.7 s.
 Two clusters of three virtual machines ran eight trials each. In twelve, an end of the link lost its power 20 s after the link failed, and the survivors served within 0.6 s, which is the
 probe's resolution. In the other four, the third node led and died, the link was repaired, and an election took up to 2.5 s. All 14,076 submissions of the probe existed afterwards. The machines
 were released before the last few changes were final, so `mergeq verify` did not run. A third cluster lost a machine before the run and is not counted. No trial restarted the former leader.
+
+## Details that the manual omits (release 0.4)
+
+A coordinator forwards calls between two peers whose link has failed, so one faulty link demotes nobody and blocks no restart.
+
+| The link is missing between | What happens |
+| --- | --- |
+| Any two coordinators | Their polls go through the other peers |
+| The leader and a voter | After 2 s, the leader transfers the leadership to a voter that has every link |
+| The leader and a learner | The log goes through a peer, until the learner is promoted |
+| The only two voters | Votes and the log go through the learner, until it is promoted |
+
+If either end of the link then dies, the other two coordinators serve. Release 0.3 forwards nothing.

@@ -96,3 +96,10 @@ The flags do not close the gap, and their cost in a fully compiled process was n
 ## Commands in a running cluster
 The metric `command_seconds` shows what `failure-commands` missed: 8% of the `FailChange` commands without a cascade take over 2 ms. That benchmark's failed builds include no
 dependency. In the overload profile, over half of the command's samples are in `FailureConfirmation.isIsolatedFailure`, which searches the failed builds that include a change. This is not fixed.
+
+## Details that the manual omits (release 0.4)
+
+The queue also answers `queue_full` while its planner is over 1 s behind, if more than 1,000 changes are pending and there is one for every slot.
+Afterwards its length may grow by at most 100 changes a second.
+A full queue still acknowledges the retry of an accepted id. Concurrent submissions can exceed
+the limits on pending changes by their own number and size.

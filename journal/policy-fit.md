@@ -86,3 +86,18 @@ of `intermittent`.
 - `root-edits` is limited by chains of changes that affect everything.
 - Not tried: a rollout for each candidate build.
 - A sixth stage of 17,550 pairs, with 24 more feature weights, was not evaluated and is not applied.
+
+## Details that the manual omits (release 0.4)
+
+All candidates compete on one scale: the delay that a build is expected to save, per unit of slot time that it is expected to
+waste.
+
+- A build saves delay if it turns out to decide its head, or if it tells dependents early that a change will not land.
+- Delay counts for the head and for every change that waits behind it, and counts many times more in the tail of the recent
+  latencies. It counts little while the head's dependencies cannot resolve anyway. For an urgent change it counts over a hundred
+  times more again.
+- A fitted factor corrects each value for features such as the head's age, its build duration and the load.
+- A build must be worth the price of a slot. The price has a floor, so slots can stay idle, and rises as the last slots fill. A
+  running build is preempted when a candidate several times as valuable is waiting for its slot.
+- When slots are scarce, throughput counts more than the tail, and the front of the queue more than the back, so a backlog drains.
+- The first change in the queue outranks everything, so the planner lets no change starve.

@@ -70,3 +70,15 @@ precedence, as documented: curl uses it before git asks a helper. If the server 
 `https://NAME@HOST` holds either a token or an account whose password a credential helper supplies, and the URL does not say which.
 Refusing the form would break the second use. Appending a helper with an empty password would let the user's helpers store the token.
 The mirror's helper therefore queries the user's helpers itself, and falls back to an empty password. `HttpRemoteTest` covers both uses.
+
+## Details that the manual omits (release 0.4)
+
+If a hook declines a push, the leader bisects it. A change that is declined alone three times fails as `push_rejected`, with the
+hook's message, and the others land. Two kinds of refusal count as an outage instead:
+
+- The remote declines an empty commit and one that adds an empty file with the same message. The leader tests this with pushes that run
+  the hooks but cannot succeed, because they include two conflicting refs under `refs/mergeq/hook-check`.
+- The message suggests an outage, as `rate limit`, `temporarily` or `protected branch` do, and six more such pushes do not show
+  that the hook always declines the change and always accepts one of those commits.
+
+If your hook declines both of those commits, give that case its own message. Otherwise a declined change stops landing until it is cancelled.

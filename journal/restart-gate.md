@@ -75,3 +75,15 @@ So every process claims an incarnation, and the peers store it. Polling all peer
 Responses are checked as well as requests, because a peer may still have the old address. Requests are checked again before the
 reply, because the fence can arrive while an append is being synced. A claim waits while a peer is in contact with the id's
 current process; otherwise a replaced machine that boots again would displace its replacement.
+
+## Details that the manual omits (release 0.4)
+
+1. It asks its peers for their terms and logs, directly or through another peer. The most recent log names the voters, and the coordinator waits until each of
+   them has answered. Its own log and `waiting_for_peers` in `GET /readyz` name those that have not. A learner needs only the
+   leader and a ready majority of the voters.
+2. It registers a new *incarnation*, after which its peers ignore earlier processes with its id. It first waits while they are
+   in contact with such a process. Every Raft message carries the known incarnations.
+3. It catches up with the most recent log: from the leader, or by copying from a peer if it reaches no leader. Only then does
+   it vote, and only in later terms than any it was told of.
+   Release 0.2 cannot serve that copy: if only such a coordinator has the most recent log and no leader is elected, upgrade it.
+4. It is ready once it is a voter and a majority has confirmed a read.

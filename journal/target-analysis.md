@@ -25,3 +25,9 @@ query for each tree.
 
 Of 23 variants of the documented targets file, 13 gave the expected graph. Ten were refused with the cause: seven renamed a target
 but not the dependency on it, two were not YAML, and one was empty.
+
+## Details that the manual omits (release 0.4)
+
+Conflicts are computed on the union of the mainline's graph and the graphs of all pending changes. If B edits `Y`, then A makes
+`X` depend on `Y`, and then C edits `X`, C depends on both. A change's targets can therefore include a dependency that a pending
+change edits, and targets that do not exist in the tree being built. The build command must ignore names that it does not know.

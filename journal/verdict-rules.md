@@ -19,3 +19,17 @@ this case itself.
 Five bugs were planted, one at a time, and `QueueStateMachinePropertyTest` alone failed on each: landing from a refuted
 build, not cancelling a refuted hedge, ignoring a wrong assumption in a scoped failure, dropping a field when restoring a
 snapshot, and not re-evaluating a dependent that has one result.
+
+## Details that the manual omits (release 0.4)
+
+- The planner fails a change once the state machine has enough failures for that, and the change is at most 1.7% likely to be
+  sound. The limit rises to 10% when one more build would make the change and its dependents late.
+- A failure cancels the builds that include the change. While some of them still test other changes, the planner postpones the
+  verdict, but never beyond the median land latency.
+- When a change may have an intermittent defect, the planner requires further passes before it lands. Such a change still lands
+  if its first builds happen to pass.
+- On an idle queue, no dependent's build tests a change a second time. So while there are 16 slots per pending change, each change needs
+  three passes out of up to four concurrent builds. With 2 to 15 slots, a single pending change needs two out of two. Further failures raise
+  the number, up to eight. An urgent change needs one pass.
+- A change that fails for a conflict names the other change if that is at least 95% certain. Otherwise it lists up to five
+  candidates.

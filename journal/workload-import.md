@@ -65,3 +65,18 @@ Directories hide the nesting that makes real queues hard, so the import can read
 
 The imports are means of 5 seeds with `--load mixed --changes-per-hour 1200 --hours 5 --mean-dependencies 13.5`, excluding
 `^\.|^docs/|^website/|\.md$`. `mixed` scales defects and flakes with the number of targets, so the imports fail two to four times as often as it does.
+
+## Details that the manual omits (release 0.4)
+
+The command reads the newest commits that fill `--hours` at the given rate, up to `--revision`. It follows first
+parents, so a merged branch is one change, by the author of its merge commit.
+A shorter history gives a shorter workload.
+
+By default a change's targets are the directories of its files, without reverse dependencies. Arrival times are rescaled to the given rate in
+groups of 100 commits, which removes nights and holidays but preserves bursts. Durations, defects and flakes are drawn as for `--load`, by default `peak`.
+With `--max-stack-length N`, up to N consecutive commits of one author form a stack.
+
+The command prints the *mean dependency count*: how many earlier changes share a target with a change and are still
+pending when it is submitted, if every change took one build. It is about 13 for `peak`. With `--mean-dependencies N`,
+the most changed directories are split into their subdirectories and files until the count is closest to N. If even
+single files give more than N, `--exclude` the files that most commits change.
