@@ -48,7 +48,7 @@ class BranchSubmissionIT {
                     .assertSuccess()
                     .parseJson(ChangeDetail.class);
             assertThat(landed.targets()).containsExactly("lib");
-            assertThat(landed.branch()).isEqualTo(new BranchDetail("slow", commit, null, null));
+            assertThat(landed.branch()).isEqualTo(new BranchDetail("slow", commit, null, null, null));
             assertThat(cluster.runCommand("submit", "--ref=conflict", "--wait")
                             .assertExitStatus(ExitStatus.NEGATIVE_RESULT)
                             .standardOutput())

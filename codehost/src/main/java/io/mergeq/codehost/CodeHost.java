@@ -62,6 +62,12 @@ public interface CodeHost {
     /** Reads the repository without any pull request, and throws if that fails. */
     void requireAvailability();
 
+    /** Returns whether {@code user} administers the repository. */
+    boolean isAdministrator(String user);
+
+    /** Returns whether only users with a permission on the repository can read its comments. */
+    boolean isPrivate();
+
     /** Sets mergeq's status on the head commit. */
     void setStatus(PullRequest pullRequest, CommitStatus status);
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param open false once it is closed or merged
  * @param headBranch its branch in the queue's repository; null if its commits are elsewhere, as in a fork
  * @param labelEvent the latest addition of the queue's label; null unless it is open and has that label
+ * @param urgentLabel the latest addition of the label for urgency, if it has that label; read only together with a {@code labelEvent}
  * @param requirements what the default branch requires of {@code headCommit}; read only together with a {@code labelEvent}
  * @param history may send a request, unless there is a {@code labelEvent}
  * @param commitMessage what the host's merge button would propose; may send a request, and needs a {@code labelEvent}
@@ -23,12 +24,14 @@ public record PullRequest(
         String version,
         String url,
         String title,
+        String author,
         boolean open,
         boolean draft,
         BaseBranch base,
         @Nullable String headBranch,
         String headCommit,
         @Nullable LabelEvent labelEvent,
+        @Nullable UrgentLabel urgentLabel,
         Requirements requirements,
         Supplier<HeadHistory> history,
         Supplier<String> commitMessage,
@@ -38,6 +41,9 @@ public record PullRequest(
 
     /** An addition of the queue's label by {@code user}. */
     public record LabelEvent(String id, String user, boolean userCanWrite) {}
+
+    /** An addition of the label for urgency by {@code user}. */
+    public record UrgentLabel(String eventId, String user) {}
 
     /**
      * The reviews of a pull request, and a function that describes what is missing if only some of them count.
@@ -65,6 +71,27 @@ public record PullRequest(
      * @param endTime when the pull request was closed, which ends the record; {@link Long#MAX_VALUE} while it is open, and 0 while the record lacks the latest push
      */
     public record HeadHistory(long rewriteTime, long startTime, long endTime) {}
+
+    /** Returns a copy whose head is {@code commit}, which shows {@code commitStatus}. */
+    public PullRequest withStatus(String commit, CommitStatus commitStatus) {
+        return new PullRequest(
+                number,
+                version,
+                url,
+                title,
+                author,
+                open,
+                draft,
+                base,
+                headBranch,
+                commit,
+                labelEvent,
+                urgentLabel,
+                requirements,
+                history,
+                commitMessage,
+                commitStatus);
+    }
 
     public boolean hasPendingStatus() {
         return status != null && status.state() == CommitStatus.State.PENDING;

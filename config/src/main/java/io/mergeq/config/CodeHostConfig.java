@@ -88,6 +88,11 @@ public record CodeHostConfig(
         return text;
     }
 
+    /** Returns the label that makes a pull request urgent, for a queue with {@code label}. */
+    public static String formatUrgentLabel(String label) {
+        return label + "-urgent";
+    }
+
     /** Parses a label's name. Gitea's filter by label splits names at commas. */
     public static String parseLabel(String text) {
         if (!text.matches("[^,\\p{Cntrl}]{1,50}") || !text.equals(text.strip())) {

@@ -136,7 +136,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> tokens.findProblem(controller.getQueueService()));
         addCloseAction(HealthMonitor.start(health, transport)::close);
         transport.start();
-        Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store);
+        Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store, logs);
         addCloseAction(
                 HttpServer.start(
                         config,
@@ -149,7 +149,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private Optional<RepositoryServices> openRepository(
-            CoordinatorConfig config, QueueService service, QueueStore store) throws IOException {
+            CoordinatorConfig config, QueueService service, QueueStore store, BuildLogReader logs) throws IOException {
         if (config.repository().isEmpty()) {
             return Optional.empty();
         }
@@ -167,7 +167,7 @@ public final class CoordinatorNode implements AutoCloseable {
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
         Optional<PullRequestService> pullRequests =
-                codeHost.map(host -> PullRequestService.start(config, host, service, branches, health));
+                codeHost.map(host -> PullRequestService.start(config, host, service, branches, logs, health));
         pullRequests.ifPresent(started -> addCloseAction(started::close));
         Lander lander = new Lander(
                 LandingQueue.of(service, store::findSubmission),

@@ -17,7 +17,7 @@ function createActions({ change, stacked_changes }, queue, user) {
         description: "An urgent change and its stack ancestors move to the front of the queue.",
         applyAction: () => postControl(`${path}/urgency`, queue, { urgent: !change.urgent }),
       }),
-    (user.administrator || user.name === change.submitter) &&
+    (user.administrator || [change.submitter, change.branch?.pull_request_author].includes(user.name)) &&
       createActionButton({
         label: "Cancel change",
         title: `Cancel ${change.id}`,

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The pull request from which a change was made. It is stored in the change's payload.
  *
  * @param title the pull request's title at submission
+ * @param author the login of the user who opened it; empty if unknown
  * @param headBranch the branch of the queue's repository that holds its commits; null for a fork
  * @param labelEventId identifies the addition of the label that requested this change
  * @param baseChangeId the change whose branch the pull request targeted when it was queued or approved; null if none
@@ -18,6 +19,7 @@ public record PullRequestOrigin(
         long number,
         String url,
         String title,
+        String author,
         @Nullable String headBranch,
         String labelEventId,
         @Nullable String baseChangeId,
@@ -28,6 +30,7 @@ public record PullRequestOrigin(
                 origin.getNumber(),
                 origin.getUrl(),
                 origin.getTitle(),
+                origin.getAuthor(),
                 Strings.emptyToNull(origin.getHeadBranch()),
                 origin.getLabelEventId(),
                 Strings.emptyToNull(origin.getBaseChangeId()),
@@ -40,6 +43,7 @@ public record PullRequestOrigin(
                 .setNumber(number)
                 .setUrl(url)
                 .setTitle(title)
+                .setAuthor(author)
                 .setHeadBranch(Strings.nullToEmpty(headBranch))
                 .setLabelEventId(labelEventId)
                 .setBaseChangeId(Strings.nullToEmpty(baseChangeId))

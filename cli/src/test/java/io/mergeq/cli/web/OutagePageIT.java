@@ -2,7 +2,6 @@ package io.mergeq.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.api.BranchSubmitRequest;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.HealthProblem;
@@ -10,8 +9,8 @@ import io.mergeq.api.Hold;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.cli.testing.WorkerTokens;
 import io.mergeq.config.ClientConfig;
-import io.mergeq.config.WorkerConfig;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -89,16 +87,7 @@ class OutagePageIT {
         browser.openChange(submitChange());
         browser.waitForText("main", "No build can start: worker-1 cannot connect with a revoked token", "no estimate");
 
-        cluster.killNode("worker-1");
-        String newConfigFile = cluster.runCommand("cluster", "add-worker", "worker-1", "--json", "--data-dir", root)
-                .assertSuccess()
-                .parseJson(JsonNode.class)
-                .at("/workers/0/worker_config")
-                .asText();
-        Path configFile = root.resolve("worker-1/worker.yaml");
-        Files.writeString(
-                configFile,
-                Files.readString(configFile).replace(readToken(configFile), readToken(Path.of(newConfigFile))));
+        WorkerTokens.replaceToken(root, "worker-1");
         cluster.restartStoppedNodes();
 
         browser.waitForText(".banner", "Landed");
@@ -235,10 +224,6 @@ class OutagePageIT {
         remote.createBranch(id, Map.of(id + "/file", "text\n"));
         client.submitBranch(new BranchSubmitRequest(id, id));
         return id;
-    }
-
-    private static String readToken(Path configFile) {
-        return WorkerConfig.load(configFile, Optional.empty()).token().value();
     }
 
     /** Waits until every coordinator reports exactly {@code expectedKinds}. */

@@ -7,6 +7,7 @@ import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
@@ -91,6 +92,16 @@ public final class GiteaHost implements CodeHost {
     @Override
     public List<String> listUnsupportedRules() {
         return reader.getRules().unsupportedRules();
+    }
+
+    @Override
+    public boolean isAdministrator(String user) {
+        return RepositoryAccess.isAdministrator(api.repository, user);
+    }
+
+    @Override
+    public boolean isPrivate() {
+        return RepositoryAccess.isPrivate(api.repository);
     }
 
     @Override

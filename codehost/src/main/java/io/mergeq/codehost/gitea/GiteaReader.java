@@ -10,6 +10,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,12 +100,14 @@ final class GiteaReader {
                 pull.path("updated_at").asText(),
                 pull.path("html_url").asText(),
                 pull.path("title").asText(),
+                pull.at("/user/login").asText(),
                 open,
                 pull.path("draft").asBoolean(),
                 base.get(),
                 headBranch,
                 headCommit,
                 labelEvent,
+                labelled ? findUrgentLabel(pull, timeline.get()) : null,
                 requirements,
                 () -> timeline.get().computeHistory(open, headCommit, botName.get()),
                 () -> messages.composeMessage(pull, reviews, getDefaultBranch()),
@@ -116,6 +119,15 @@ final class GiteaReader {
                                 status.path("description").asText(),
                                 status.path("target_url").asText()))
                         .orElse(null));
+    }
+
+    private PullRequest.@Nullable UrgentLabel findUrgentLabel(JsonNode pull, GiteaTimeline timeline) {
+        String name = CodeHostConfig.formatUrgentLabel(label);
+        return timeline.findLabelEvent(name)
+                .filter(event -> Json.containsName(pull.path("labels"), name))
+                .map(event -> new PullRequest.UrgentLabel(
+                        event.path("id").asText(), event.at("/user/login").asText()))
+                .orElse(null);
     }
 
     /** Readers can push to {@code refs/for/BRANCH}, which creates a pull request whose head is not a branch. */

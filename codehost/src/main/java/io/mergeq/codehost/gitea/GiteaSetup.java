@@ -55,19 +55,11 @@ final class GiteaSetup {
                         "the token of " + botName + " has the scopes write:repository and write:issue",
                         () -> hasWriteScope("/statuses/HEAD") && hasWriteScope("/labels"),
                         null),
-                new SetupRequirement(
-                        "the label " + config.label() + " exists",
-                        this::hasLabel,
-                        () -> bot.repository.sendJson(
-                                "POST",
-                                "/labels",
-                                Map.of(
-                                        "name",
-                                        config.label(),
-                                        "color",
-                                        "#1f6feb",
-                                        "description",
-                                        "Land through the merge queue"))),
+                requireLabel(config.label(), "#1f6feb", "Land through the merge queue"),
+                requireLabel(
+                        CodeHostConfig.formatUrgentLabel(config.label()),
+                        "#d1242f",
+                        "Move to the front of the merge queue"),
                 new SetupRequirement(
                         "pull requests can be marked as manually merged",
                         () -> bot.repository
@@ -131,8 +123,12 @@ final class GiteaSetup {
         }
     }
 
-    private boolean hasLabel() {
-        return Json.containsName(bot.listPages("/labels"), config.label());
+    private SetupRequirement requireLabel(String name, String color, String description) {
+        return new SetupRequirement(
+                "the label " + name + " exists",
+                () -> Json.containsName(bot.listPages("/labels"), name),
+                () -> bot.repository.sendJson(
+                        "POST", "/labels", Map.of("name", name, "color", color, "description", description)));
     }
 
     /** Requires that the protection of {@code branch} restricts each of {@code actions} to an allowlist with the bot. */

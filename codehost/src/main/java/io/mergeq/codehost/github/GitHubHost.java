@@ -13,6 +13,7 @@ import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
@@ -149,6 +150,16 @@ public final class GitHubHost implements CodeHost {
     }
 
     @Override
+    public boolean isAdministrator(String user) {
+        return RepositoryAccess.isAdministrator(api.repository, user);
+    }
+
+    @Override
+    public boolean isPrivate() {
+        return RepositoryAccess.isPrivate(api.repository);
+    }
+
+    @Override
     public void setStatus(PullRequest pullRequest, CommitStatus status) {
         Map<String, Object> fields = new HashMap<>(Map.of(
                 "name",
@@ -171,7 +182,9 @@ public final class GitHubHost implements CodeHost {
             sendWrite("PATCH", "/check-runs/" + checkRunId, fields);
         } else {
             fields.put("head_sha", pullRequest.headCommit());
-            sendWrite("POST", "/check-runs", fields);
+            reader.recordCheckRunId(
+                    pullRequest.headCommit(),
+                    sendWrite("POST", "/check-runs", fields).path("id").asLong());
         }
     }
 
@@ -253,11 +266,11 @@ public final class GitHubHost implements CodeHost {
                 && Instant.now().isBefore(detectionDeadlines.getUnchecked(landed.headCommit()));
     }
 
-    private void sendWrite(String method, String path, @Nullable Object body) {
+    private JsonNode sendWrite(String method, String path, @Nullable Object body) {
         if (!writeLimit.tryAcquire()) {
             throw createWriteLimitError();
         }
-        api.repositoryWrites.sendJson(method, path, body);
+        return api.repositoryWrites.sendJson(method, path, body);
     }
 
     private static CodeHostException createWriteLimitError() {

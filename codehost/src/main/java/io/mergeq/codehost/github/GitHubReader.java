@@ -9,6 +9,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.PullRequest;
+import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.LandingConfig;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ final class GitHubReader {
 
     private static final String PULL_REQUEST_SELECTION = """
             number url title state isDraft isCrossRepository headRefName headRefOid baseRefName reviewDecision
+            author { login }
             baseRef { %s }
             labels(first: 100) { nodes { name } }
             latestOpinionatedReviews(first: 100, writersOnly: true) { nodes { state submittedAt author { login } commit { oid } } }
@@ -75,6 +77,10 @@ final class GitHubReader {
         return checkRunIdsByCommit.getIfPresent(commit);
     }
 
+    void recordCheckRunId(String commit, long id) {
+        checkRunIdsByCommit.put(commit, id);
+    }
+
     Map<Long, String> listLabelledVersions() {
         String selection =
                 "pullRequests(%s, states: [OPEN], labels: [$label]) { pageInfo { hasNextPage endCursor } nodes { number updatedAt } }";
@@ -100,7 +106,7 @@ final class GitHubReader {
                 .filter(JsonNode::isObject)
                 .toList();
         Set<String> writers = actors.collectWriters(pulls.stream()
-                .flatMap(pull -> findLabelEvent(pull).stream())
+                .flatMap(pull -> findLabelEvent(pull, label).stream())
                 .map(event -> event.path("actor"))
                 .toList());
         return pulls.stream()
@@ -108,7 +114,7 @@ final class GitHubReader {
                 .toList();
     }
 
-    private Optional<JsonNode> findLabelEvent(JsonNode pull) {
+    private static Optional<JsonNode> findLabelEvent(JsonNode pull, String label) {
         return isOpen(pull) && Json.containsName(pull.at("/labels/nodes"), label)
                 ? new GitHubTimeline(pull).findLabelEvent(label)
                 : Optional.empty();
@@ -120,18 +126,19 @@ final class GitHubReader {
         Optional<JsonNode> ownCheck = checkNodes.stream()
                 .filter(checks::isOwnCheck)
                 .max(Comparator.comparingLong(check -> check.path("databaseId").asLong()));
-        Optional<JsonNode> labelEvent = findLabelEvent(pull);
+        Optional<JsonNode> labelEvent = findLabelEvent(pull, label);
         PullRequest.HeadHistory history = new GitHubTimeline(pull).computeHistory();
         String message = pull.path("viewerMergeHeadlineText").asText() + "\n\n"
                 + pull.path("viewerMergeBodyText").asText().replace("\r\n", "\n");
-        ownCheck.ifPresent(check ->
-                checkRunIdsByCommit.put(headCommit, check.path("databaseId").asLong()));
+        ownCheck.ifPresent(
+                check -> recordCheckRunId(headCommit, check.path("databaseId").asLong()));
 
         return new PullRequest(
                 pull.path("number").asLong(),
                 /* version= */ "",
                 pull.path("url").asText(),
                 pull.path("title").asText(),
+                pull.at("/author/login").asText(),
                 isOpen(pull),
                 pull.path("isDraft").asBoolean(),
                 parseBranch(pull.path("baseRefName").asText(), pull.path("baseRef")),
@@ -145,6 +152,11 @@ final class GitHubReader {
                             return new PullRequest.LabelEvent(
                                     event.path("id").asText(), login, writers.contains(login));
                         })
+                        .orElse(null),
+                labelEvent
+                        .flatMap(queueEvent -> findLabelEvent(pull, CodeHostConfig.formatUrgentLabel(label)))
+                        .map(event -> new PullRequest.UrgentLabel(
+                                event.path("id").asText(), GitHubActors.formatLogin(event.path("actor"))))
                         .orElse(null),
                 labelEvent.isEmpty() ? PullRequest.Requirements.NOT_READ : readRequirements(pull, checkNodes, current),
                 () -> history,

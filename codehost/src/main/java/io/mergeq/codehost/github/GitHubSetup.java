@@ -35,10 +35,8 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                 "the App subscribes to the events " + String.join(", ", EVENTS),
                 () -> Json.listTexts(installation.path("events")).containsAll(EVENTS),
                 null));
-        requirements.add(new SetupRequirement(
-                "the label " + config.label() + " exists",
-                () -> Json.containsName(api.listPages("/labels"), config.label()),
-                () -> api.repository.sendJson("POST", "/labels", Map.of("name", config.label(), "color", "1f6feb"))));
+        requirements.add(requireLabel(config.label(), "1f6feb"));
+        requirements.add(requireLabel(CodeHostConfig.formatUrgentLabel(config.label()), "d1242f"));
         for (String branch : List.of(defaultBranch, LandingConfig.FENCE_BRANCH)) {
             requirements.add(new SetupRequirement(
                     "a ruleset restricts updates of branch " + branch,
@@ -104,5 +102,12 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                 "the App sends webhooks to " + url,
                 () -> client.getJson("/app/hook/config").path("url").asText().equals(settings.get("url")),
                 () -> client.sendJson("PATCH", "/app/hook/config", settings));
+    }
+
+    private SetupRequirement requireLabel(String name, String color) {
+        return new SetupRequirement(
+                "the label " + name + " exists",
+                () -> Json.containsName(api.listPages("/labels"), name),
+                () -> api.repository.sendJson("POST", "/labels", Map.of("name", name, "color", color)));
     }
 }

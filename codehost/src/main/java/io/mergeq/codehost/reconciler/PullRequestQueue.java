@@ -1,19 +1,38 @@
 package io.mergeq.codehost.reconciler;
 
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.git.PullRequestOrigin;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * The replicated queue, as the reconciler uses it. Methods are thread-safe, block, and throw an unchecked exception without
  * a quorum. Reads are linearizable.
  */
 public interface PullRequestQueue {
-    /** What a pending change waits for. */
-    record Progress(String summary, @Nullable Instant expectedLandTime) {}
+    /**
+     * What a pending change waits for.
+     *
+     * @param summary a short sentence without figures, which stays true until the cause changes
+     */
+    record Progress(Phase phase, String summary) {}
+
+    /** How long a {@link Progress} lasts. */
+    enum Phase {
+        /** It ends by itself. */
+        ADVANCING,
+        /** It lasts until a person acts or an outage ends. */
+        BLOCKED,
+        /** The verdict follows within seconds. */
+        LANDING
+    }
+
+    /** One use of the control for urgency. */
+    record UrgencyControl(boolean urgent, String actor) {}
 
     /** Returns whether any pending or final change has {@code id}. */
     boolean containsChange(ChangeId id);
@@ -26,7 +45,19 @@ public interface PullRequestQueue {
     /** Returns the entries among the {@code limit} most recently resolved changes, oldest first. */
     List<QueueEntry> listRecentFinalEntries(int limit);
 
-    Progress readProgress(ChangeId id);
+    /** Returns the progress of those of {@code ids} that are pending. It computes no estimate, so it is cheap. */
+    Map<ChangeId, Progress> readProgress(Set<ChangeId> ids);
+
+    Optional<Instant> estimateLandTime(ChangeId id);
+
+    /** Returns the log of {@code build}, or the empty string if it is unavailable. */
+    String readBuildLog(BuildId build);
+
+    /** Returns the controls that set or cleared the urgency of the change {@code id}, newest first. */
+    List<UrgencyControl> listUrgencyControls(ChangeId id);
+
+    /** Does nothing if the change {@code id} is final. */
+    void applyUrgencyControl(ChangeId id, UrgencyControl control);
 
     /** Submits exactly {@code commit}, and returns the reason if the queue refuses it. */
     Optional<String> submitEntry(

@@ -7,7 +7,6 @@ import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +35,8 @@ final class Reconciler {
     private final PullRequestQueue queue;
     private final AdmissionRules rules;
     private final StatusReporter reporter;
+    private final ProgressReporter progress;
+    private final UrgencyReconciler urgency;
     private final RateLimiter submissionLimiter;
     private final StackResolver stacks;
     private final MergeCompleter completer;
@@ -45,6 +46,8 @@ final class Reconciler {
         this.queue = queue;
         this.rules = new AdmissionRules(host, queue);
         this.reporter = new StatusReporter(host, queue, config);
+        this.progress = new ProgressReporter(host, queue, reporter);
+        this.urgency = new UrgencyReconciler(host, queue, CodeHostConfig.formatUrgentLabel(config.label()));
         this.stacks = new StackResolver(queue, rules);
         this.completer = new MergeCompleter(host, queue, rules, stacks, reporter);
         this.submissionLimiter = RateLimiter.create(host.getReadLimits().submissionsPerSecond());
@@ -54,19 +57,23 @@ final class Reconciler {
     Outcome reconcilePullRequest(long number, @Nullable PullRequest pullRequest) {
         int attempt = 1;
         QueueEntry latest = null;
+        QueueEntry previous = null;
         for (; queue.containsChange(QueueEntry.createId(number, attempt)); attempt++) {
+            previous = latest;
             latest = queue.findEntry(QueueEntry.createId(number, attempt)).orElse(latest);
         }
         if (latest != null && latest.isPending()) {
             Optional<String> reason = rules.findWithdrawalReason(latest, pullRequest);
             if (reason.isEmpty()) {
-                reporter.reportProgress(Objects.requireNonNull(pullRequest), latest.id());
+                urgency.reconcileUrgency(Objects.requireNonNull(pullRequest), latest.id(), previous);
+                progress.reportProgress(pullRequest, latest.id());
                 return Outcome.QUEUED;
             }
             if (!rules.withdrawChange(latest.id(), reason.get())) {
                 return Outcome.INCOMPLETE;
             }
         } else if (latest != null && pullRequest != null && !latest.isWithdrawn()) {
+            reporter.reportFormerHead(pullRequest, latest);
             recordFinalEntry(latest);
             stacks.recordFinalEntry(latest, pullRequest.headBranch());
             Optional<Outcome> outcome = publishVerdict(pullRequest, latest);
@@ -74,13 +81,17 @@ final class Reconciler {
                 return outcome.get();
             }
         }
-        return pullRequest == null
-                ? Outcome.FINISHED
-                : admitPullRequest(pullRequest, QueueEntry.createId(number, attempt), latest);
+        if (pullRequest == null) {
+            return Outcome.FINISHED;
+        }
+        if (latest != null) {
+            reporter.reportFormerHead(pullRequest, queue.findEntry(latest.id()).orElseThrow());
+        }
+        return admitPullRequest(pullRequest, QueueEntry.createId(number, attempt), latest);
     }
 
-    Optional<Instant> findShownEstimate(long number) {
-        return reporter.findShownEstimate(number);
+    void refreshStatuses() {
+        progress.refreshStatuses();
     }
 
     /** Remembers the branch of a landed entry, for the pull requests that are stacked on it. */
@@ -142,6 +153,7 @@ final class Reconciler {
                     pullRequest.number(),
                     pullRequest.url(),
                     pullRequest.title(),
+                    pullRequest.author(),
                     pullRequest.headBranch(),
                     labelEvent.id(),
                     parent != null && (stacked || !approvers.isEmpty())
@@ -166,7 +178,8 @@ final class Reconciler {
                 .isEmpty()) {
             return Outcome.INCOMPLETE;
         }
-        reporter.reportProgress(pullRequest, id);
+        urgency.reconcileUrgency(pullRequest, id, previous);
+        progress.reportProgress(pullRequest, id);
         return Outcome.QUEUED;
     }
 

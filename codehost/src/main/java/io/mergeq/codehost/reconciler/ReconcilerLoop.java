@@ -34,11 +34,12 @@ import org.slf4j.LoggerFactory;
  * Decides when each pull request is reconciled, during one term of a leader. It keeps nothing that a new leader needs.
  *
  * <p>A pull request is read after a webhook, a verdict, or a change that {@link HostPoller} finds. Timers cover only what no version
- * shows: a check or a dependency for which it waits, and an estimate that has expired. Their delays grow while nothing changes.
+ * shows: a check or a dependency for which it waits. Their delays grow while nothing changes.
  */
 public final class ReconcilerLoop implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReconcilerLoop.class);
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration STATUS_REFRESH_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
     private static final Duration MAX_WEBHOOK_GAP = Duration.ofMinutes(10);
     private static final Duration RETARGET_DELAY = Duration.ofSeconds(2);
@@ -98,6 +99,7 @@ public final class ReconcilerLoop implements AutoCloseable {
             CodeHost host, PullRequestReader reader, PullRequestQueue queue, CodeHostConfig config) {
         ReconcilerLoop loop = new ReconcilerLoop(host, reader, queue, config);
         loop.repeatStep(loop::pollQueue, () -> QUEUE_POLL_INTERVAL);
+        loop.repeatStep(loop.reconciler::refreshStatuses, () -> STATUS_REFRESH_INTERVAL);
         loop.repeatStep(loop::pollHost, loop.poller::getPollDelay);
         loop.repeatStep(loop.poller::sweepPullRequests, loop::getSweepInterval);
         for (int index = 0; index < host.getReadLimits().threadCount(); index++) {
@@ -256,10 +258,7 @@ public final class ReconcilerLoop implements AutoCloseable {
         }
         switch (outcome) {
             case WAITING -> tracked.findPullRequest(number).ifPresent(this::scheduleWaitingRead);
-            case QUEUED -> {
-                queuedNumbers.add(number);
-                scheduleEstimateRead(number);
-            }
+            case QUEUED -> queuedNumbers.add(number);
             case INCOMPLETE -> {
                 Backoff backoff = backoffs.computeIfAbsent(
                         number, unused -> new Backoff(MIN_RETRY_DELAY.toMillis(), pollInterval.toMillis()));
@@ -287,14 +286,6 @@ public final class ReconcilerLoop implements AutoCloseable {
                 receivesWebhooks
                         ? Comparators.max(getSweepInterval(), age)
                         : Comparators.max(pollInterval, age.dividedBy(AGE_DIVISOR_WITHOUT_WEBHOOKS)));
-    }
-
-    private void scheduleEstimateRead(long number) {
-        Duration minDelay = Comparators.max(getSweepInterval(), tracked.getVersionAge(number));
-        reconciler
-                .findShownEstimate(number)
-                .ifPresent(time ->
-                        work.scheduleNumber(number, Comparators.max(minDelay, Duration.between(Instant.now(), time))));
     }
 
     private Duration getSweepInterval() {

@@ -1,28 +1,26 @@
 package io.mergeq.codehost.reconciler;
 
-import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Striped;
 import io.mergeq.codehost.CodeHost;
+import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Words the statuses and comments of pull requests, and writes those that differ from what the host shows. */
 final class StatusReporter {
 
-    private static final int MAX_REASON_LENGTH = 4_000;
-    private static final long ESTIMATE_STEP_S = 300;
-    private static final DateTimeFormatter TIME_FORMAT =
-            DateTimeFormatter.ofPattern("HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StatusReporter.class);
+    private static final int LOCK_COUNT = 1_024;
 
     private static final String WAITING_PREFIX = "Not queued yet: ";
     private static final Duration CACHE_RETENTION = Duration.ofDays(1);
@@ -35,8 +33,11 @@ final class StatusReporter {
     private final Cache<Long, String> waitingReasonsByNumber =
             CacheBuilder.newBuilder().expireAfterAccess(CACHE_RETENTION).build();
 
-    private final Cache<Long, Instant> estimatesByNumber =
+    /** The entries whose former head shows their verdict. */
+    private final Cache<ChangeId, Boolean> reportedFormerHeads =
             CacheBuilder.newBuilder().expireAfterAccess(CACHE_RETENTION).build();
+
+    private final Striped<Lock> locksByNumber = Striped.lock(LOCK_COUNT);
 
     StatusReporter(CodeHost host, PullRequestQueue queue, CodeHostConfig config) {
         this.host = host;
@@ -67,26 +68,48 @@ final class StatusReporter {
         }
     }
 
-    void reportProgress(PullRequest pullRequest, ChangeId id) {
-        CommitStatus shown = pullRequest.status();
-        String url = formatChangeUrl(id);
-        if (shown != null && shown.url().equals(url) && !host.hasSpareWriteCapacity()) {
-            return;
+    /** Runs {@code action} while no other thread writes the status of pull request {@code number}. */
+    void runExclusively(long number, Runnable action) {
+        Lock lock = locksByNumber.get(number);
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
         }
-        PullRequestQueue.Progress progress = queue.readProgress(id);
-        Instant landTime = progress.expectedLandTime();
-        String estimate = "";
-        if (landTime != null) {
-            Instant shownTime = roundEstimate(landTime);
-            estimatesByNumber.put(pullRequest.number(), shownTime);
-            estimate = ", expected to land by " + TIME_FORMAT.format(shownTime);
-        }
-        writeStatus(pullRequest, CommitStatus.State.PENDING, "Queued" + estimate + ". " + progress.summary(), url);
     }
 
-    /** Returns the latest time of landing that this reporter has shown on pull request {@code number}. */
-    Optional<Instant> findShownEstimate(long number) {
-        return Optional.ofNullable(estimatesByNumber.getIfPresent(number));
+    boolean showsChange(PullRequest pullRequest, ChangeId id) {
+        CommitStatus shown = pullRequest.status();
+        return shown != null && shown.url().equals(formatChangeUrl(id));
+    }
+
+    /** Shows {@code description} with a link to the pending change {@code id}, and returns that status. */
+    CommitStatus reportPending(PullRequest pullRequest, ChangeId id, String description) {
+        CommitStatus status = new CommitStatus(CommitStatus.State.PENDING, description, formatChangeUrl(id));
+        writeStatus(pullRequest, status);
+        return status;
+    }
+
+    /** Replaces "Queued" on the commit of the final {@code entry}, if the head has moved and no other change has that commit. */
+    void reportFormerHead(PullRequest pullRequest, QueueEntry entry) {
+        if (pullRequest.headCommit().equals(entry.commit()) || reportedFormerHeads.getIfPresent(entry.id()) != null) {
+            return;
+        }
+        try {
+            if (queue.listPendingEntries().stream()
+                    .noneMatch(other -> other.commit().equals(entry.commit()))) {
+                CommitStatus queued =
+                        new CommitStatus(CommitStatus.State.PENDING, "Queued", formatChangeUrl(entry.id()));
+                reportVerdict(pullRequest.withStatus(entry.commit(), queued), entry);
+            }
+        } catch (CodeHostException e) {
+            if (e.isTransient()) {
+                throw e;
+            }
+            LOGGER.warn("The former head {} keeps its status: {}", entry.commit(), e.getMessage());
+        }
+        reportedFormerHeads.put(entry.id(), true);
     }
 
     /** Shows the verdict of {@code entry}, unless the head has moved to a commit to which it does not apply. */
@@ -98,9 +121,14 @@ final class StatusReporter {
         if (entry.verdict() instanceof Verdict.Landed landed) {
             writeStatus(pullRequest, CommitStatus.State.SUCCESS, "Landed as " + landed.commit(), url);
         } else if (entry.verdict() instanceof Verdict.Failed failed) {
-            writeStatus(pullRequest, CommitStatus.State.FAILURE, "Failed: " + failed.message(), url);
+            writeStatus(
+                    pullRequest, CommitStatus.State.FAILURE, new FailureText(host, queue, failed).formatStatus(), url);
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
-            writeStatus(pullRequest, CommitStatus.State.CANCELLED, "Cancelled by " + cancelled.actor(), url);
+            String actor = cancelled.actor();
+            String description = actor.startsWith(QueueEntry.WITHDRAWAL_ACTOR_PREFIX)
+                    ? "Withdrawn: " + actor.substring(QueueEntry.WITHDRAWAL_ACTOR_PREFIX.length())
+                    : "Cancelled by " + actor;
+            writeStatus(pullRequest, CommitStatus.State.CANCELLED, description, url);
         }
     }
 
@@ -109,10 +137,9 @@ final class StatusReporter {
         String link = "[" + entry.id() + "](" + formatChangeUrl(entry.id()) + ")";
         String text;
         if (entry.verdict() instanceof Verdict.Failed failed) {
-            // In an indented code block, text from builds and file names is neither Markdown nor a mention.
+
             text = "Commit " + entry.commit() + " failed in the merge queue:\n\n"
-                    + Ascii.truncate(failed.message(), MAX_REASON_LENGTH, "...").indent(4)
-                    + "\nSee " + link
+                    + new FailureText(host, queue, failed).formatParagraphs() + "See " + link
                     + (failed.build() == null ? "." : " for the log of build " + failed.build() + ".");
         } else if (entry.verdict() instanceof Verdict.Cancelled cancelled) {
             text = "`" + cancelled.actor() + "` cancelled " + link + " in the merge queue.";
@@ -124,11 +151,6 @@ final class StatusReporter {
                 entry.origin().number(),
                 entry.id() + " " + entry.origin().labelEventId(),
                 text + " To queue this pull request again, add the label `" + config.label() + "`.");
-    }
-
-    /** Rounds up, so that a small change of the estimate causes no write. */
-    private static Instant roundEstimate(Instant time) {
-        return Instant.ofEpochSecond((time.getEpochSecond() / ESTIMATE_STEP_S + 1) * ESTIMATE_STEP_S);
     }
 
     private String formatChangeUrl(ChangeId id) {
@@ -152,9 +174,12 @@ final class StatusReporter {
     }
 
     private void writeStatus(PullRequest pullRequest, CommitStatus.State state, String description, String url) {
-        CommitStatus status = new CommitStatus(state, description, url);
+        writeStatus(pullRequest, new CommitStatus(state, description, url));
+    }
+
+    private void writeStatus(PullRequest pullRequest, CommitStatus status) {
         if (!status.equals(pullRequest.status()) && !showsOtherPullRequest(pullRequest)) {
-            host.setStatus(pullRequest, status);
+            runExclusively(pullRequest.number(), () -> host.setStatus(pullRequest, status));
         }
     }
 }

@@ -31,6 +31,7 @@ final class InMemoryCodeHost implements CodeHost {
         PullRequest.HeadHistory history = new PullRequest.HeadHistory(0, 1, Long.MAX_VALUE);
         PullRequest.BaseBranch base = new PullRequest.BaseBranch("main", "tip", true);
         PullRequest.LabelEvent labelEvent = new PullRequest.LabelEvent("1", "mei", true);
+        PullRequest.UrgentLabel urgentLabel;
         String unmetRequirement;
         String unmetRequirementAfterRetargeting;
         boolean refusesRetargeting;
@@ -42,7 +43,9 @@ final class InMemoryCodeHost implements CodeHost {
     final Set<Long> unreadableNumbers = ConcurrentHashMap.newKeySet();
     final List<String> unsupportedRules = new ArrayList<>();
     final List<String> deletedBranches = new ArrayList<>();
+    final Map<String, CommitStatus> statusesByCommit = new HashMap<>();
     boolean available = true;
+    boolean isPrivate = true;
     int readCount;
     int writeCount;
 
@@ -97,12 +100,14 @@ final class InMemoryCodeHost implements CodeHost {
                         state.headCommit,
                         "url",
                         "title",
+                        "ada",
                         state.open,
                         false,
                         state.base,
                         "branch-" + number,
                         state.headCommit,
                         state.open ? state.labelEvent : null,
+                        state.urgentLabel,
                         createRequirements(state),
                         Suppliers.ofInstance(state.history),
                         () -> "message",
@@ -140,7 +145,20 @@ final class InMemoryCodeHost implements CodeHost {
 
     @Override
     public void setStatus(PullRequest pullRequest, CommitStatus status) {
-        applyWrite(pullRequest.number(), state -> state.status = status);
+        applyWrite(pullRequest.number(), state -> {
+            statusesByCommit.put(pullRequest.headCommit(), status);
+            state.status = state.headCommit.equals(pullRequest.headCommit()) ? status : state.status;
+        });
+    }
+
+    @Override
+    public boolean isAdministrator(String user) {
+        return user.equals("root");
+    }
+
+    @Override
+    public boolean isPrivate() {
+        return isPrivate;
     }
 
     @Override

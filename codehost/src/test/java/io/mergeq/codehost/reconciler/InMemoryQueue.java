@@ -1,5 +1,12 @@
 package io.mergeq.codehost.reconciler;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.PullRequestOrigin;
@@ -9,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A queue whose verdicts a test decides. */
 final class InMemoryQueue implements PullRequestQueue {
@@ -16,6 +24,10 @@ final class InMemoryQueue implements PullRequestQueue {
 
     /** The commits that each later submission holds besides its head. */
     final List<String> intermediateCommits = new ArrayList<>();
+
+    final ListMultimap<ChangeId, UrgencyControl> urgencyControls = ArrayListMultimap.create();
+    Progress progress = new Progress(Phase.ADVANCING, "1 build is running.");
+    String buildLog = "";
 
     void resolveChange(ChangeId id, Verdict verdict) {
         entriesById.compute(
@@ -43,8 +55,28 @@ final class InMemoryQueue implements PullRequestQueue {
     }
 
     @Override
-    public Progress readProgress(ChangeId id) {
-        return new Progress("1 build is running.", Instant.parse("2030-01-01T10:02:00Z"));
+    public Map<ChangeId, Progress> readProgress(Set<ChangeId> ids) {
+        return Maps.toMap(Sets.filter(ids, id -> entriesById.get(id).isPending()), id -> progress);
+    }
+
+    @Override
+    public Optional<Instant> estimateLandTime(ChangeId id) {
+        return Optional.of(Instant.parse("2130-01-01T10:02:00Z"));
+    }
+
+    @Override
+    public String readBuildLog(BuildId build) {
+        return buildLog;
+    }
+
+    @Override
+    public List<UrgencyControl> listUrgencyControls(ChangeId id) {
+        return List.copyOf(Lists.reverse(urgencyControls.get(id)));
+    }
+
+    @Override
+    public void applyUrgencyControl(ChangeId id, UrgencyControl control) {
+        urgencyControls.put(id, control);
     }
 
     @Override

@@ -30,7 +30,7 @@ class ReconcilerTest {
     private static final ChangeId FIRST = new ChangeId("pr-1-1");
     private static final ChangeId CHILD = new ChangeId("pr-2-1");
     private static final Verdict LANDED = new Verdict.Landed(new BuildId(1), 0, "landed");
-    private static final CodeHostConfig CONFIG = new CodeHostConfig(
+    static final CodeHostConfig CONFIG = new CodeHostConfig(
             CodeHostConfig.Type.GITEA,
             URI.create("https://host.invalid"),
             "owner/name",

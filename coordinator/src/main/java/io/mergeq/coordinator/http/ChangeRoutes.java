@@ -8,6 +8,7 @@ import io.mergeq.coordinator.reporting.ChangeReader;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.queue.ChangeId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -42,7 +43,17 @@ record ChangeRoutes(QueueService service, ReadExecutor reads, EventWatcher watch
 
     private ChangeDetail cancelChange(ApiCall call) {
         ChangeId id = call.getChangeId();
-        Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), call.isAdministrator()));
+        boolean isAuthorized = call.isAdministrator() || isPullRequestAuthor(id, call.getUserName());
+        Commands.commitCommand(service, new Command.CancelChange(id, call.getUserName(), isAuthorized));
         return ChangeReader.ofStateThread(service).readChange(id);
+    }
+
+    /** The state machine knows only the submitter, who is the user that added the label. */
+    private boolean isPullRequestAuthor(ChangeId id, String userName) {
+        return service.readSubmissions(view -> Optional.ofNullable(view.findSubmission(id)))
+                .join()
+                .map(ChangeMapper::findBranch)
+                .filter(branch -> userName.equals(branch.pullRequestAuthor()))
+                .isPresent();
     }
 }

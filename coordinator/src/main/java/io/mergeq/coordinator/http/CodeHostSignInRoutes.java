@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.http;
 
+import com.google.common.html.HtmlEscapers;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -77,7 +78,14 @@ final class CodeHostSignInRoutes {
             context.contentType("text/plain; charset=utf-8").header("X-Content-Type-Options", "nosniff");
             finishAttempt(context);
         } catch (SignInException e) {
-            context.status(HttpStatus.FORBIDDEN).result("The sign-in failed: " + e.getMessage() + "\n");
+            String retryPath =
+                    Objects.requireNonNullElse(context.cookie(COOKIE_NAME), "").endsWith(".cli")
+                            ? "login?cli=1"
+                            : "login";
+            context.status(HttpStatus.FORBIDDEN)
+                    .contentType("text/html; charset=utf-8")
+                    .header("Content-Security-Policy", "default-src 'none'; style-src 'self'")
+                    .result(formatErrorPage(String.valueOf(e.getMessage()), retryPath));
         } finally {
             callbacks.releasePermit();
         }
@@ -86,8 +94,7 @@ final class CodeHostSignInRoutes {
     private void finishAttempt(Context context) throws SignInException {
         Matcher attempt = ATTEMPT.matcher(Objects.requireNonNullElse(context.cookie(COOKIE_NAME), ""));
         if (!attempt.matches() || !attempt.group("state").equals(context.queryParam("state"))) {
-            throw new SignInException("it has expired, or this browser did not start it; start again at "
-                    + client.host().publicUrl());
+            throw new SignInException("it has expired, or this browser did not start it");
         }
         String grant = context.queryParam("code");
         if (grant == null || grant.isBlank()) {
@@ -102,6 +109,23 @@ final class CodeHostSignInRoutes {
         } else {
             context.redirect(client.host().publicUrl() + "/#sign-in=" + code);
         }
+    }
+
+    private static String formatErrorPage(String message, String retryPath) {
+        return """
+                <!doctype html>
+                <html lang="en">
+                <meta name="viewport" content="width=device-width, initial-scale=1">
+                <title>Sign-in failed · mergeq</title>
+                <link rel="stylesheet" href="../page.css">
+                <main><section class="card sign-in">
+                <h1>Sign in</h1>
+                <p class="error" role="alert">The sign-in failed: %s.</p>
+                <a class="button" href="%s">Try again</a>
+                <a class="button" href="../">Back to mergeq</a>
+                </section></main>
+                </html>
+                """.formatted(HtmlEscapers.htmlEscaper().escape(message), retryPath);
     }
 
     /** Without a Path attribute, the cookie applies to {@code auth/} under any prefix of a reverse proxy. */

@@ -17,6 +17,7 @@ import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.landing.LandingCheck;
+import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.submission.BranchService;
@@ -59,6 +60,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
             CodeHost host,
             QueueService service,
             BranchService branches,
+            BuildLogReader logs,
             ClusterHealth health) {
         this.config =
                 coordinator.repository().flatMap(RepositoryConfig::codeHost).orElseThrow();
@@ -68,7 +70,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
                 new ChangeExplainer(service, health, new RecentOutcomes(service::getHistory), Clock.systemUTC());
 
         this.queue = new ReplicatedPullRequestQueue(
-                service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer);
+                service, branches, PendingChangeLimit.create(service, coordinator.limits()), explainer, logs);
         this.reader = new PullRequestReader(host);
         this.review = new PreLandingReview(host, reader, queue);
     }
@@ -78,8 +80,9 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
             CodeHost host,
             QueueService service,
             BranchService branches,
+            BuildLogReader logs,
             ClusterHealth health) {
-        PullRequestService pullRequests = new PullRequestService(config, host, service, branches, health);
+        PullRequestService pullRequests = new PullRequestService(config, host, service, branches, logs, health);
         health.addCheck(HealthProblem.Kind.CODE_HOST_UNAVAILABLE, pullRequests::findPollFailure);
         Future<?> unused = pullRequests.executor.scheduleWithFixedDelay(
                 pullRequests::updateLoop, 0, ROLE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);

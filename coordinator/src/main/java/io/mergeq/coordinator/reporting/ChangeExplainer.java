@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,15 @@ public final class ChangeExplainer {
             changes.findFinalChange(id).ifPresent(change -> explanations.put(id, explainVerdict(change, nowMs)));
         }
         return explanations;
+    }
+
+    /** Returns what those of {@code ids} that are not final wait for, without a forecast. It blocks. */
+    public Map<ChangeId, WaitStatus> classifyWaits(Set<ChangeId> ids) {
+        return service.readCopy((queue, submissions) -> ids.stream()
+                        .flatMap(id -> Stream.ofNullable(queue.findUndecidedChange(id)))
+                        .collect(Collectors.toMap(
+                                PendingChange::getId, change -> waits.classifyChange(queue, submissions, change))))
+                .join();
     }
 
     private Capture captureChanges(QueueView queue, SubmissionView submissions, Set<ChangeId> ids) {

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.reporting;
 import static io.mergeq.api.mapping.StatusMapper.convertEnum;
 import static io.mergeq.api.mapping.StatusMapper.convertNullableEnum;
 
+import com.google.common.base.Strings;
 import io.mergeq.api.BranchDetail;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
@@ -99,7 +100,7 @@ public record ChangeMapper(int maxListLength) {
     }
 
     /** Returns null for a simulated change, whose payload no response may reveal. */
-    static @Nullable BranchDetail findBranch(Submission submission) {
+    public static @Nullable BranchDetail findBranch(Submission submission) {
         if (!submission.payload().type().startsWith("git/")) {
             return null;
         }
@@ -109,7 +110,8 @@ public record ChangeMapper(int maxListLength) {
                 branch.change().branch(),
                 branch.change().commit(),
                 branch.analysis().allTargetsReason(),
-                pullRequest == null ? null : pullRequest.url());
+                pullRequest == null ? null : pullRequest.url(),
+                pullRequest == null ? null : Strings.emptyToNull(pullRequest.author()));
     }
 
     private static ChangeDetail toDetail(

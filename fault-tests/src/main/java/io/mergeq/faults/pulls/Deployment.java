@@ -22,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -159,6 +160,10 @@ final class Deployment implements Closeable {
                 new ArrayList<>(List.of(() -> killLeader(outage), () -> restartHost(outage)));
         Optional.ofNullable(buildbot).ifPresent(server -> faults.add(() -> server.restartProcess(outage)));
         return faults;
+    }
+
+    void runWhileBuildbotIsStopped(Runnable action) throws IOException {
+        Objects.requireNonNull(buildbot).runWhileStopped(action);
     }
 
     private void restartHost(Duration outage) throws IOException, InterruptedException {

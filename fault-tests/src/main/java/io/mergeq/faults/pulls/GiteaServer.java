@@ -316,6 +316,10 @@ public final class GiteaServer implements TestHost {
                 .collect(Collectors.toSet());
     }
 
+    void runWhileStopped(Runnable action) throws IOException {
+        process.runWhileStopped(action);
+    }
+
     RequestLog readRequestLog() {
         try {
             return RequestLog.readFile(directory.resolve("requests.log"));

@@ -37,6 +37,15 @@ final class ServerProcess implements Closeable {
         startProcess();
     }
 
+    void runWhileStopped(Runnable action) throws IOException {
+        stopProcess();
+        try {
+            action.run();
+        } finally {
+            startProcess();
+        }
+    }
+
     @Override
     public void close() {
         stopProcess();

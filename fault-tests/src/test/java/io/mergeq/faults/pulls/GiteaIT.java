@@ -2,6 +2,7 @@ package io.mergeq.faults.pulls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.api.ClusterStatus;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.git.testing.RequiresSandbox;
 import java.io.IOException;
@@ -44,6 +45,20 @@ class GiteaIT extends AbstractCodeHostIT {
         server.setPermission(pullRequest.getReviewer(), "read");
         pullRequest.expectCancelled("no write permission").closePullRequest();
         server.setPermission(pullRequest.getReviewer(), "write");
+    }
+
+    @Test
+    @Order(13)
+    void statusFollowsAnOutageOfTheCiSystem() throws IOException {
+        TestPullRequest pullRequest = createScenario("ci-outage").openPullRequest("txt");
+        deployment.runWhileBuildbotIsStopped(() -> {
+            deployment.waitUntil(
+                    "the end of all jobs",
+                    () -> deployment.getClient().getClusterStatus().workers().stream()
+                            .allMatch(ClusterStatus.WorkerStatus::suspected));
+            pullRequest.enterQueue().expectStatus("Queued. No build can start: the CI system accepts no jobs.");
+        });
+        pullRequest.expectMerged();
     }
 
     @Test

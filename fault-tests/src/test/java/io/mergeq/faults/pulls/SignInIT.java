@@ -94,7 +94,8 @@ class SignInIT {
             String writer = TestHost.WRITERS.get(1);
             assertThat(runLogin(root, signIn(writer, "").uri().getFragment().replace("sign-in=", "")))
                     .isEqualTo(new UserDetail(writer, false));
-            assertThat(signIn(TestHost.CONTRIBUTOR, "").body()).contains("has no push permission");
+            assertThat(signIn(TestHost.CONTRIBUTOR, "").body())
+                    .contains("has no push permission", "<a class=\"button\" href=\"login\">Try again");
             assertThat(openPage(HttpClient.newHttpClient(), queueUrl + "/auth/callback?code=x&state=y")
                             .statusCode())
                     .isEqualTo(403);

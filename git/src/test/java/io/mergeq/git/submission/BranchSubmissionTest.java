@@ -78,7 +78,8 @@ class BranchSubmissionTest {
         remote.getRemoteGit().runCommand("update-ref", "refs/pull/7/head", commit);
         BranchRequest request = TestQueue.createRequest("a", "refs/pull/7/head")
                 .withPullRequest(
-                        new PullRequestOrigin(7, "https://example.com/7", "Add a", null, "1", null, 0, List.of()),
+                        new PullRequestOrigin(
+                                7, "https://example.com/7", "Add a", "mei", null, "1", null, 0, List.of()),
                         commit);
 
         assertRejected(

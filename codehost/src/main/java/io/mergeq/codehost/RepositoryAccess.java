@@ -1,0 +1,20 @@
+package io.mergeq.codehost;
+
+import java.util.Set;
+
+/** Who may access a repository. Gitea and GitHub answer the same requests. */
+public final class RepositoryAccess {
+    private RepositoryAccess() {}
+
+    public static boolean isAdministrator(JsonClient repository, String user) {
+        return repository
+                .findJson("/collaborators/" + JsonClient.encodeText(user) + "/permission")
+                .filter(json -> Set.of("admin", "owner")
+                        .contains(json.path("permission").asText()))
+                .isPresent();
+    }
+
+    public static boolean isPrivate(JsonClient repository) {
+        return repository.getJson("").path("private").asBoolean();
+    }
+}

@@ -1,0 +1,129 @@
+package io.mergeq.codehost.reconciler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.PullRequest;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Phase;
+import io.mergeq.codehost.reconciler.PullRequestQueue.Progress;
+import io.mergeq.codehost.reconciler.PullRequestQueue.UrgencyControl;
+import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The statuses, comments and urgency of one queued pull request. */
+class ReportingTest {
+    private static final ChangeId FIRST = new ChangeId("pr-1-1");
+
+    private final InMemoryCodeHost host = new InMemoryCodeHost();
+    private final InMemoryQueue queue = new InMemoryQueue();
+    private final InMemoryCodeHost.State pullRequest = new InMemoryCodeHost.State();
+    private final Reconciler reconciler = new Reconciler(host, queue, ReconcilerTest.CONFIG);
+
+    @BeforeEach
+    void queuePullRequest() {
+        host.statesByNumber.put(1L, pullRequest);
+        reconcilePullRequest(1);
+    }
+
+    @Test
+    void refreshesAStatusWithoutAReadAndBoundsTheWritesExceptForOutages() {
+        int readCount = host.readCount;
+        reconciler.refreshStatuses();
+        assertThat(host.writeCount).isOne();
+
+        for (int index = 0; index < 20; index++) {
+            queue.progress = new Progress(Phase.ADVANCING, "Step " + index + ".");
+            reconciler.refreshStatuses();
+        }
+        assertThat(host.writeCount).isEqualTo(5);
+        assertThat(pullRequest.status.description()).endsWith("waits for its turn.");
+
+        queue.progress = new Progress(Phase.BLOCKED, "No build can start.");
+        reconciler.refreshStatuses();
+        assertThat(pullRequest.status.description()).endsWith("No build can start.");
+        assertThat(host.readCount).isEqualTo(readCount);
+    }
+
+    @Test
+    void refreshDoesNotOverwriteTheStatusOfAWithdrawnCommit() {
+        String firstCommit = pullRequest.headCommit;
+        pullRequest.headCommit = "second";
+        reconcilePullRequest(1);
+        queue.progress = new Progress(Phase.BLOCKED, "No build can start.");
+        reconciler.refreshStatuses();
+
+        assertThat(host.statusesByCommit.get(firstCommit).description())
+                .isEqualTo("Withdrawn: a new commit was pushed");
+        assertThat(pullRequest.status.description()).startsWith("Queued");
+    }
+
+    @Test
+    void longStatusEndsAtAClause() {
+        String clause = "Failed: " + "word ".repeat(15) + "end";
+        assertThat(new CommitStatus(CommitStatus.State.FAILURE, clause + "; " + "other ".repeat(20), "").description())
+                .isEqualTo(clause + " (see details)");
+    }
+
+    @Test
+    void failureCommentNamesTheConflictingPullRequestAndTheFailingLines() {
+        assertThat(failWithConflict())
+                .contains("It conflicts with #2.", "\n\n    src/a.c:7: error: @all see https://ci.internal:8080/x\n")
+                .doesNotContain("compiling");
+        assertThat(pullRequest.status.description()).isEqualTo("Failed: it conflicts with #2; build b3 failed");
+    }
+
+    @Test
+    void failureCommentInAPublicRepositoryHasOnlyLocations() {
+        host.isPrivate = false;
+        assertThat(failWithConflict()).contains("\n\n    src/a.c:7\n").doesNotContain("@all", "internal");
+    }
+
+    @Test
+    void clearedUrgencyStaysClearedUntilTheLabelIsAddedAgain() {
+        pullRequest.urgentLabel = new PullRequest.UrgentLabel("5", "root");
+        reconcilePullRequest(1);
+        queue.applyUrgencyControl(FIRST, new UrgencyControl(false, "admin"));
+        reconcilePullRequest(1);
+        assertThat(queue.urgencyControls.get(FIRST)).map(UrgencyControl::urgent).containsExactly(true, false);
+
+        pullRequest.urgentLabel = new PullRequest.UrgentLabel("6", "root");
+        reconcilePullRequest(1);
+        assertThat(queue.urgencyControls.get(FIRST)).map(UrgencyControl::urgent).containsExactly(true, false, true);
+    }
+
+    @Test
+    void urgencyFromTheControlNeedsNoLabelAndSurvivesAPush() {
+        UrgencyControl control = new UrgencyControl(true, "admin");
+        queue.applyUrgencyControl(FIRST, control);
+        reconcilePullRequest(1);
+        pullRequest.headCommit = "second";
+        reconcilePullRequest(1);
+        reconcilePullRequest(1);
+
+        assertThat(queue.urgencyControls.get(new ChangeId("pr-1-2"))).containsExactly(control);
+    }
+
+    /** Returns the comment. */
+    private String failWithConflict() {
+        host.statesByNumber.put(2L, new InMemoryCodeHost.State());
+        reconcilePullRequest(2);
+        queue.buildLog = "compiling\n\033[31msrc/a.c:7: error: @all see https://ci.internal:8080/x\nmergeq: failed\n";
+        queue.resolveChange(
+                FIRST,
+                new Verdict.Failed(
+                        FailureReason.BUILD_FAILED, "build b3 failed", new BuildId(3), null, new ChangeId("pr-2-1")));
+        reconcilePullRequest(1);
+        return Iterables.getOnlyElement(pullRequest.commentsByKey.values());
+    }
+
+    private void reconcilePullRequest(long number) {
+        reconciler.reconcilePullRequest(
+                number, host.readPullRequests(List.of(number)).get(number));
+    }
+}
