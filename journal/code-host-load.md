@@ -69,3 +69,17 @@ The figures in `docs/performance.md` are one run, at a load average of 40 to 100
 - **A failover** would have read 714 queued pull requests with 4 requests each, and 570 verdicts with 2. A new leader now reads the 24 latest versions, one further queued pull
   request every 10 s, and the verdicts near the newest or a labelled one. Two minutes still had 2,068 requests, with 100 waiting pull requests, 49 labels and 26 verdicts.
 - The run's own report subtracted the verdicts of overtaken dependencies, which gave negative delays. The published delays until shown as merged were recomputed without those.
+
+## Details that the manual omits (release 0.4)
+
+The queue reads every pull request again before it lands. If a webhook is lost or you have none, it notices each change as follows:
+
+| Change | Noticed |
+| --- | --- |
+| A label, review, push, new base or close | At the next poll |
+| A check or dependency for which a pull request waits | After a quarter of the time that it has waited, and at least one poll. While other webhooks arrive, after that whole time, and at least six polls |
+| The branch protection, or who may write | Within six polls |
+| Anything else, such as a check that fails while the pull request is queued | On GitHub, within six polls. On Gitea, the queue reads two pull requests in turn every six polls |
+
+Every 2 s, the leader updates up to 20 statuses whose cause of waiting has changed or whose estimate has passed, with one request each.
+After four updates, a status no longer distinguishes building from waiting, but still shows every pause, hold and outage.
