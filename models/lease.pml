@@ -6,7 +6,13 @@
 // change any number of times, and a delayed opening heartbeat may reopen the session with another lease duration. Any
 // leader may be of an earlier release, which renews suspected sessions.
 //
+// With JOBS, the builds are the runs of one build's required jobs. The build has its result with the first committed failure,
+// while the other runs keep their slots, and passes only if the worker passed every run. These variants omit suspicion.
+//
 // check: pass -DBUILD_COUNT=2 -DGRANT_COUNT=1
+// check: pass -DBUILD_COUNT=2 -DJOBS
+// check: fail -DBUILD_COUNT=2 -DJOBS -DRELEASE_RUNS_WITH_BUILD
+// check: fail -DBUILD_COUNT=2 -DJOBS -DIGNORE_WAITING_JOBS
 // check: pass -DBUILD_COUNT=1 -DGRANT_COUNT=2
 // check: fail -DDISPATCH_BEFORE_COMMIT
 // check: fail -DRELEASE_ON_CANCEL_REQUEST
@@ -66,6 +72,11 @@ Grant grants[GRANT_COUNT];
 byte opening_age, remaining, running, started, reported, released;
 bool ended;
 
+// The runs that passed on the worker.
+byte passed;
+// Whether a failed or lost run has committed.
+bool build_failed;
+
 byte grant_index;
 
 inline apply_log() {
@@ -95,7 +106,12 @@ inline elect_leader(is_earlier_release) {
   earlier_release = is_earlier_release
 }
 
-inline close_session() { committed.lease = 0; committed.charged = 0; expiring = false; restart_timer(); end_suspicion() }
+inline close_session() {
+#ifdef JOBS
+  build_failed = build_failed || committed.charged != 0;
+#endif
+  committed.lease = 0; committed.charged = 0; expiring = false; restart_timer(); end_suspicion()
+}
 
 inline end_session() { ended = true; opening_age = 0; remaining = 0; reported = reported | running; running = 0 }
 
@@ -144,13 +160,17 @@ end:
   :: d_step { sent_age < MAX_AGE -> apply_log(); confirmed_age = sent_age; renewal_blocked = IS_BLOCKED }
   :: d_step { confirmed_age < MAX_AGE && IS_RENEWABLE -> renewed_age = confirmed_age; restart_timer() }
   :: d_step { elect_leader(false) }
+#ifndef JOBS
   :: d_step { elect_leader(true) }
+#endif
   :: d_step { deposed_age < MAX_AGE -> renewed_age = deposed_age }
 #ifdef GRANT_WITHOUT_QUORUM
   :: d_step { deposed_age = sent_age }
 #endif
   :: d_step { committed.lease > 0 && silence >= EXPIRY_TICKS -> expiring = true }
+#ifndef JOBS
   :: d_step { committed.lease > 0 -> suspected = true }
+#endif
   :: d_step { suspected -> end_suspicion() }
   :: d_step { suspected && suspicion_drift < MAX_DRIFT -> suspicion_drift++; count_suspicion() }
   :: d_step { suspected && !earlier_release && suspicion_age >= EXPIRY_TICKS -> expiring = true }
@@ -212,6 +232,21 @@ end:
 #define IS_UNKNOWN (((running | reported | released) & BUILD) == 0)
 #endif
 
+#ifdef IGNORE_WAITING_JOBS
+#define AWAITS_JOB (committed.charged != 0)
+#else
+#define AWAITS_JOB (committed.charged != 0 || committed.funded_count < BUILD_COUNT)
+#endif
+
+inline finish_run() {
+  committed.charged = committed.charged & ~BUILD;
+  build_failed = build_failed || (passed & BUILD) == 0;
+#ifdef RELEASE_RUNS_WITH_BUILD
+  committed.charged = (build_failed -> 0 : committed.charged);
+#endif
+  assert(build_failed || AWAITS_JOB || passed == FIRST_BUILDS(BUILD_COUNT))
+}
+
 active [BUILD_COUNT] proctype Build() {
 end:
   do
@@ -225,7 +260,12 @@ end:
      }
   // The build finishes, or CancelBuild arrives, possibly before StartBuild.
   :: d_step { IS_DISPATCHED && !ended -> running = running & ~BUILD; reported = reported | BUILD }
+#ifdef JOBS
+  :: d_step { running & BUILD -> running = running & ~BUILD; reported = reported | BUILD; passed = passed | BUILD }
+  :: d_step { reported & committed.charged & BUILD -> finish_run() }
+#else
   :: d_step { reported & BUILD -> committed.charged = committed.charged & ~BUILD }
+#endif
 #ifdef RELEASE_ON_CANCEL_REQUEST
   :: committed.charged = committed.charged & ~BUILD
 #endif

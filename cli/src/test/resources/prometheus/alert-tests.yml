@@ -78,6 +78,19 @@ tests:
             exp_annotations:
               summary: A worker fails builds that pass on other workers. See 'mergeq workers'.
 
+  - name: job_without_worker
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="job_without_worker"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="job_without_worker"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqJobWithoutWorker
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: critical }
+            exp_annotations:
+              summary: A required job has no worker with its labels. See 'mergeq status'.
+
   - name: ci_unavailable
     interval: 1m
     input_series:

@@ -47,6 +47,14 @@ groups:
         annotations:
           summary: The planner is more than 10 s behind the queue, so builds start late. Check the leader's CPU and heap.
 
+      - alert: MergeqJobWithoutWorker
+        expr: max by (job) (mergeq_problem{kind="job_without_worker"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: A required job has no worker with its labels. See 'mergeq status'.
+
       - alert: MergeqCiUnavailable
         expr: max by (job) (mergeq_problem{kind="ci_unavailable"}) == 1
         for: 2m

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hintedChanges the changes that modified the files which the errors name, the most probable cause first; absent
  *     if there are none
+ * @param jobs absent unless the build consists of required jobs
  */
 public record BuildDetail(
         String id,
@@ -24,7 +25,8 @@ public record BuildDetail(
         @Nullable Result result,
         List<String> failedTargets,
         @Nullable List<String> hintedChanges,
-        @Nullable Cancellation cancelReason) {
+        @Nullable Cancellation cancelReason,
+        @Nullable List<JobDetail> jobs) {
     /** The purpose of a build. */
     public enum Kind {
         SPECULATIVE,
@@ -54,6 +56,7 @@ public record BuildDetail(
         HEAD_RESOLVED,
         PREEMPTED,
         SESSION_SUSPECTED,
-        INVALIDATED
+        INVALIDATED,
+        OTHER_JOB_FAILED
     }
 }

@@ -18,6 +18,7 @@ public record ClusterStatus(
      *
      * @param buildCount its running and cancelling builds
      * @param quarantine absent unless the worker gets no builds of changes because its builds keep failing
+     * @param labels absent for a worker without labels of its own
      */
     public record WorkerStatus(
             String name,
@@ -25,5 +26,6 @@ public record ClusterStatus(
             int buildCount,
             boolean suspected,
             boolean drained,
-            @Nullable FaultStatus quarantine) {}
+            @Nullable FaultStatus quarantine,
+            @Nullable List<String> labels) {}
 }

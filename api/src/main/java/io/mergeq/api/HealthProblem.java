@@ -12,6 +12,7 @@ public record HealthProblem(Kind kind, String message, long sinceMs) {
         CI_UNAVAILABLE,
         WORKER_TOKEN_REVOKED,
         CODE_HOST_UNAVAILABLE,
-        TARGET_GRAPH_INVALID
+        TARGET_GRAPH_INVALID,
+        JOB_WITHOUT_WORKER
     }
 }

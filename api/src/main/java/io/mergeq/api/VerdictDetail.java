@@ -31,7 +31,8 @@ public record VerdictDetail(
         MERGE_CONFLICT,
         EMPTY_DIFF,
         PUSH_REJECTED,
-        INVALID_TARGET_GRAPH
+        INVALID_TARGET_GRAPH,
+        INVALID_JOB_FILE
     }
 
     /** Returns {@code message}, followed by the changes that are involved in a conflict. */

@@ -134,7 +134,8 @@ class WorkerCredentialsIT {
             for (WorkerMessage message : List.of(
                     new WorkerMessage.ReportBuild(session, new BuildId(1), BuildReport.of(BuildResult.PASSED)),
                     new WorkerMessage.CloseSession(session, false),
-                    new WorkerMessage.Heartbeat(ownSession, session.value().split(":", 2)[0], 1, true, 0, List.of()))) {
+                    new WorkerMessage.Heartbeat(
+                            ownSession, session.value().split(":", 2)[0], 1, true, 0, List.of(), List.of()))) {
                 assertThat(call.write(WorkerMessageCodec.encodeMessage(message)))
                         .isTrue();
             }

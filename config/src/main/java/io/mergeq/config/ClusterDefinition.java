@@ -129,7 +129,8 @@ public record ClusterDefinition(
                 dataDirectory,
                 createToken(WorkerCredential.Kind.WORKER, name),
                 findClientTls(),
-                build);
+                build,
+                Labels.DEFAULT);
     }
 
     /** Returns the configuration of the user {@value #ADMINISTRATOR_NAME}. */

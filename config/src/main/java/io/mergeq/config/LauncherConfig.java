@@ -11,10 +11,16 @@ import java.util.Optional;
 /**
  * How the leader asks a CI system for jobs.
  *
- * @param maxJobCount bounds the jobs that are queued or running, as the budget does too
+ * @param maxJobCount bounds the jobs of each platform that are queued or running, as the budget does too
  * @param startTimeout how long a build waits for its job before it is cancelled and started again
+ * @param platforms the labels of each kind of job that the launcher can ask for
  */
-public record LauncherConfig(Request request, int maxJobCount, int maxLaunchesPerMinute, Duration startTimeout) {
+public record LauncherConfig(
+        Request request,
+        int maxJobCount,
+        int maxLaunchesPerMinute,
+        Duration startTimeout,
+        List<List<String>> platforms) {
     /** The name of the optional file beside a coordinator's configuration. */
     public static final String FILE_NAME = "launcher.yaml";
 
@@ -93,6 +99,14 @@ public record LauncherConfig(Request request, int maxJobCount, int maxLaunchesPe
                 section.findValue("max_jobs", Values::parsePositiveInt).orElse(Integer.MAX_VALUE),
                 section.findValue("max_launches_per_minute", Values::parsePositiveInt)
                         .orElse(DEFAULT_MAX_LAUNCHES_PER_MINUTE),
-                section.findValue("start_timeout", Values::parseDuration).orElse(DEFAULT_START_TIMEOUT));
+                section.findValue("start_timeout", Values::parseDuration).orElse(DEFAULT_START_TIMEOUT),
+                readPlatforms(section));
+    }
+
+    private static List<List<String>> readPlatforms(YamlSection section) {
+        List<List<String>> platforms = section.findList("platforms", Labels::parseList);
+        return platforms.isEmpty()
+                ? List.of(Labels.DEFAULT)
+                : platforms.stream().distinct().toList();
     }
 }

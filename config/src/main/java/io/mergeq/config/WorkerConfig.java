@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param slots the maximum number of builds that this worker runs at once
  * @param coordinators the gRPC address of every coordinator
  * @param build how to run real builds; empty for a worker that simulates them
+ * @param labels decide which required jobs the worker runs
  */
 public record WorkerConfig(
         String clusterId,
@@ -23,11 +24,13 @@ public record WorkerConfig(
         Path dataDirectory,
         Token token,
         Optional<ClientTls> tls,
-        Optional<BuildConfig> build) {
+        Optional<BuildConfig> build,
+        List<String> labels) {
     private static final String FORMAT = "mergeq-worker/1";
 
     public WorkerConfig {
         coordinators = List.copyOf(coordinators);
+        labels = Labels.normalizeLabels(labels);
     }
 
     public static WorkerConfig load(Path file) {
@@ -49,7 +52,8 @@ public record WorkerConfig(
                 section.requirePath("data_directory"),
                 section.requireValue("token", Token::parse),
                 section.findSection("tls", ClientTls::read),
-                section.findSection("build", BuildConfig::read));
+                section.findSection("build", BuildConfig::read),
+                Labels.readField(section));
         if (config.tls.isEmpty()) {
             PlaintextCheck.requireLoopback(section, config.coordinators.stream().map(HostPort::host));
         }
@@ -71,6 +75,7 @@ public record WorkerConfig(
                 .putField("cluster_id", clusterId)
                 .putField("name", name)
                 .putField("slots", slots)
+                .putFieldIfPresent("labels", Optional.of(labels).filter(names -> !names.equals(Labels.DEFAULT)))
                 .putField("coordinators", coordinators)
                 .putField("data_directory", dataDirectory)
                 .putField("token", token.value())
@@ -80,7 +85,7 @@ public record WorkerConfig(
     }
 
     public WorkerConfig withIdentity(String name, Token token) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build, labels);
     }
 
     /** Returns whether every coordinator runs on this worker's machine. */
@@ -89,18 +94,33 @@ public record WorkerConfig(
     }
 
     public WorkerConfig withTls(Optional<ClientTls> tls) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build, labels);
     }
 
     public WorkerConfig withBuild(BuildConfig build) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, Optional.of(build));
+        return new WorkerConfig(
+                clusterId, name, slots, coordinators, dataDirectory, token, tls, Optional.of(build), labels);
     }
 
     public WorkerConfig withSlots(int slots) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build, labels);
     }
 
     public WorkerConfig withDataDirectory(Path dataDirectory) {
-        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build);
+        return new WorkerConfig(clusterId, name, slots, coordinators, dataDirectory, token, tls, build, labels);
+    }
+
+    /** Replaces the labels, unless {@code overrides} is empty. */
+    public WorkerConfig withLabels(List<String> overrides) {
+        return new WorkerConfig(
+                clusterId,
+                name,
+                slots,
+                coordinators,
+                dataDirectory,
+                token,
+                tls,
+                build,
+                overrides.isEmpty() ? labels : overrides);
     }
 }

@@ -14,6 +14,7 @@ import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.health.HealthMonitor;
+import io.mergeq.coordinator.health.JobWorkerCheck;
 import io.mergeq.coordinator.health.RevokedTokenCheck;
 import io.mergeq.coordinator.health.TargetGraphCheck;
 import io.mergeq.coordinator.http.HttpServer;
@@ -134,6 +135,8 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(revocations::close);
         health.addCheck(
                 HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> tokens.findProblem(controller.getQueueService()));
+        health.addCheck(
+                HealthProblem.Kind.JOB_WITHOUT_WORKER, () -> JobWorkerCheck.findProblem(controller.getQueueService()));
         addCloseAction(HealthMonitor.start(health, transport)::close);
         transport.start();
         Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store, logs);

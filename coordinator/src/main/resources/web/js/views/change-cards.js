@@ -72,6 +72,7 @@ export function createDependencyCard(explanation) {
 }
 
 export function createBuildCard(change, endMs) {
+  const jobs = change.builds.flatMap((build) => (build.jobs ?? []).map((job) => ({ ...job, build: build.id })));
   return createCard(
     "Builds",
     change.builds.length > 0 && createTimeline(change, endMs),
@@ -91,7 +92,18 @@ export function createBuildCard(change, endMs) {
       "Assumes not landed": (build) =>
         createInlineList(build.assumes_not_landed, createChangeLink, build.assumes_not_landed_count),
       Worker: (build) => build.worker,
-      ...(change.branch && { Log: (build) => createLogButton(build.id) }),
+      ...(change.branch && { Log: (build) => !build.jobs && createLogButton(build.id) }),
     }),
+    jobs.length > 0 && createJobTable(jobs),
   );
+}
+
+function createJobTable(jobs) {
+  return createTable(jobs, (job) => `${job.build}/${job.name}`, "", {
+    Build: (job) => job.build,
+    Job: (job) => createExternalLink(job.job_url, job.name),
+    Result: (job) => createBadge(job.state),
+    Worker: (job) => job.worker,
+    Log: (job) => job.run && createLogButton(job.run),
+  });
 }

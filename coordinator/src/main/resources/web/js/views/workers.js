@@ -31,9 +31,9 @@ function describeSlots(worker) {
   return worker.slot_count === undefined ? "not connected" : `${worker.build_count} of ${worker.slot_count}`;
 }
 
-function describeQuarantine({ since_ms, build }, hasLogs) {
+function describeQuarantine({ since_ms, build, job }, hasLogs) {
   return [
-    `Its builds have kept failing since ${formatDateTime(since_ms)}, most recently ${build}. It returns when a build of the mainline passes on it. `,
+    `Its ${job ? `runs of job ${job}` : "builds"} have kept failing since ${formatDateTime(since_ms)}, most recently ${build}. It returns when a build of the mainline passes on it. `,
     hasLogs && createLogButton(build),
   ];
 }
@@ -51,6 +51,7 @@ function createWorkerTable(workers, query, createControl, hasLogs) {
         Name: (worker) => worker.name,
         State: (worker) => (listConditions(worker).length > 0 ? listConditions(worker) : ["healthy"]).map(createBadge),
         "Slots in use": describeSlots,
+        ...(matches.some((worker) => worker.labels) && { Labels: (worker) => worker.labels?.join(", ") }),
         ...(matches.some((worker) => worker.quarantine) && {
           Reason: (worker) => worker.quarantine && describeQuarantine(worker.quarantine, hasLogs),
         }),

@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import io.mergeq.core.attribution.AttributionSnapshot;
 import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
@@ -38,7 +39,9 @@ public record QueueSnapshot(
         MainlineSnapshot mainline,
         AttributionSnapshot attribution,
         List<Change> changes,
-        List<BuildRecord> orphanedBuilds) {
+        List<BuildRecord> orphanedBuilds,
+        List<RequiredJob> requiredJobs,
+        List<BuildRecord> jobRuns) {
     /** One pending change. The order of {@code builds} is significant. */
     public record Change(
             Submission submission,

@@ -128,6 +128,7 @@ public final class QueueStateMachine implements SubmissionView {
             return new Transition(state.timeMs, List.of(), exception.toRejection());
         }
         getAttributor().completeTransition();
+        builds.startWaitingJobs();
         List<QueueEvent> events = List.copyOf(state.events);
         state.events.clear();
         return new Transition(state.timeMs, events, null);

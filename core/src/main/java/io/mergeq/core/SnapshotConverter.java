@@ -53,7 +53,9 @@ final class SnapshotConverter {
                 state.mainline.createSnapshot(),
                 state.attribution.createSnapshot(state.getPendingAndHeldChanges()),
                 changes,
-                orphanedBuilds);
+                orphanedBuilds,
+                state.ledger.getJobs().getRequiredJobs(),
+                state.ledger.getJobRuns().stream().map(Build::getRecord).toList());
     }
 
     static QueueState restoreState(QueueSnapshot snapshot, ChangeHistory history) {
@@ -67,6 +69,7 @@ final class SnapshotConverter {
         state.finalCounts.putAll(snapshot.finalCounts());
         state.mainline.restoreSnapshot(snapshot.mainline());
         state.ledger.setBudget(snapshot.budget());
+        state.ledger.getJobs().setRequiredJobs(snapshot.requiredJobs());
         snapshot.drainedWorkers().forEach(name -> state.ledger.setWorkerDrained(name, true));
         snapshot.sessions().forEach(state.ledger::putSession);
         state.closedSessions.addAll(snapshot.closedSessions());
@@ -91,6 +94,7 @@ final class SnapshotConverter {
                 builds.add(restoreOrphanedBuild(record, history));
             }
         }
+        snapshot.jobRuns().forEach(run -> builds.add(Build.createJobRun(run)));
         builds.stream()
                 .filter(build -> build.getRecord().state() != BuildState.FINISHED)
                 .sorted(Comparator.comparingLong(build -> build.getId().value()))

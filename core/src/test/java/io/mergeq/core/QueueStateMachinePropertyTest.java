@@ -137,7 +137,7 @@ class QueueStateMachinePropertyTest {
     private static void verifyMainline(
             Fault fault, QueueView queue, SessionId session, Consumer<Command> applyCommand) {
         applyCommand.accept(
-                new AttributionCommand.FundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session));
+                new AttributionCommand.FundCheck(Purpose.RECOVERY, fault.targets(), fault.trigger(), session, null));
         BuildId check = new BuildId(queue.getLastBuildId());
         applyCommand.accept(new Command.FinishBuild(check, session, BuildReport.of(BuildResult.PASSED)));
         applyCommand.accept(new AttributionCommand.VerifyMainline(check));

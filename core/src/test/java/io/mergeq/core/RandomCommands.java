@@ -95,12 +95,13 @@ final class RandomCommands {
             case 20, 21, 22, 23 -> new Command.HoldSuspect(chooseChange());
             case 0, 1, 2, 3, 4 ->
                 new AttributionCommand.FundCheck(
-                        chooseElement(List.of(Purpose.values())), targets, chooseChange(), session.id());
-            case 5 -> new AttributionCommand.FundConfirmation(chooseChange(), session.id());
+                        chooseElement(List.of(Purpose.values())), targets, chooseChange(), session.id(), null);
+            case 5 -> new AttributionCommand.FundConfirmation(chooseChange(), session.id(), null);
             case 6 ->
                 new AttributionCommand.DiscardBuilds(
                         chooseChange(), List.of(build, generateReport().build()));
-            case 7 -> new AttributionCommand.QuarantineWorker(session.workerName(), build, targets, chooseChange());
+            case 7 ->
+                new AttributionCommand.QuarantineWorker(session.workerName(), build, targets, chooseChange(), null);
             case 8, 9 -> new AttributionCommand.ReinstateWorker(session.workerName());
             case 10 -> new AttributionCommand.SetOutage(random.nextInt(3) == 0 ? new Outage(0, build, false) : null);
             case 11, 12 ->

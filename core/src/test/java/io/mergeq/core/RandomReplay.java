@@ -190,8 +190,11 @@ final class RandomReplay {
         String renamed = CONTROL_EVENT
                 .matcher(text)
                 .replaceAll(match -> RELEASED_EVENT_NAMES.get(match.group(1)) + match.group(2));
-        output.accept(renamed.replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
-                .replaceAll(", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges)=\\[]", "")
+        output.accept(renamed.replace(", job=null, parent=null", "")
+                .replaceAll(", (landsWithoutBuild|allowUrgent)=false", "")
+                .replaceAll(
+                        ", (includedDependencies|landedReferrers|conflictCandidates|hintedChanges|jobs|labels)=\\[]",
+                        "")
                 .replaceAll(", (submitter|jobUrl|claim|moveBarrier)=null", "")
                 .replace(", minAnalysisSequences={}", "")
                 .replace(", checkTargets=[]]", "]"));

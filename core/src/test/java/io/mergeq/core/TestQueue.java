@@ -149,10 +149,11 @@ final class TestQueue {
 
     /** Funds a check of {@code targets} on the worker with the most free slots. */
     BuildSpec fundCheck(String trigger, String... targets) {
-        SessionId session =
-                getLedger().findPreferredSession(List.of(), unused -> true).id();
-        Command command =
-                new AttributionCommand.FundCheck(Purpose.BASELINE, List.of(targets), new ChangeId(trigger), session);
+        SessionId session = getLedger()
+                .findPreferredSession(null, List.of(), unused -> true)
+                .id();
+        Command command = new AttributionCommand.FundCheck(
+                Purpose.BASELINE, List.of(targets), new ChangeId(trigger), session, null);
         return ((QueueEvent.BuildFunded) applyCommand(command).get(0)).build();
     }
 

@@ -36,4 +36,7 @@ public interface Planner {
 
     /** Returns the estimated probability that {@code change} lands. It works without any call of {@link #planRound}. */
     double getLandProbability(PendingChange change);
+
+    /** Says before each round whether a check or a confirming build waits for the workers of a required job. */
+    default void setSlotAwaited(boolean isSlotAwaited) {}
 }

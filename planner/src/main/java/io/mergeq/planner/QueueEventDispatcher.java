@@ -113,6 +113,12 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
     public void visit(QueueEvent.SessionOpened event) {}
 
     @Override
+    public void visit(QueueEvent.JobsRequired event) {}
+
+    @Override
+    public void visit(QueueEvent.JobUpdated event) {}
+
+    @Override
     public void visit(QueueEvent.SessionSuspicionChanged event) {}
 
     @Override

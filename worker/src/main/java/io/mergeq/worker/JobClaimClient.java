@@ -40,6 +40,7 @@ public final class JobClaimClient {
                 .setTicket(ticket)
                 .setClaimId(UUID.randomUUID().toString())
                 .setJobUrl(jobUrl)
+                .addAllLabels(config.labels())
                 .build();
         List<ManagedChannel> channels = GrpcCoordinatorTransport.createChannels(config);
         try {

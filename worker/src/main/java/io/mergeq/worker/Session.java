@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.SessionId;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.session.CoordinatorMessage;
 import io.mergeq.protocol.session.WorkerMessage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +45,12 @@ final class Session {
         return id;
     }
 
-    void sendHeartbeat(String workerName, int slotCount) {
+    void sendHeartbeat(String workerName, int slotCount, List<String> labels) {
         checkLease();
         if (!ending) {
             builds.getUncommittedReports().forEach(sender);
             sender.accept(new WorkerMessage.Heartbeat(
-                    id, workerName, slotCount, !lease.wasGranted(), loop.getNowMs(), builds.getKnownBuilds()));
+                    id, workerName, slotCount, !lease.wasGranted(), loop.getNowMs(), builds.getKnownBuilds(), labels));
         }
     }
 

@@ -19,6 +19,7 @@ public final class Worker {
 
     private final String name;
     private final int slotCount;
+    private final List<String> labels;
     private final WorkerEnvironment environment;
     private final FailoverConnection connection;
     private final Set<SessionId> unclosedSessions = new LinkedHashSet<>();
@@ -27,9 +28,10 @@ public final class Worker {
     private boolean shuttingDown;
     private boolean replacesSessions = true;
 
-    public Worker(String name, int slotCount, WorkerEnvironment environment) {
+    public Worker(String name, int slotCount, List<String> labels, WorkerEnvironment environment) {
         this.name = name;
         this.slotCount = slotCount;
+        this.labels = labels;
         this.environment = environment;
         this.connection = new FailoverConnection(
                 environment.loop(),
@@ -89,7 +91,7 @@ public final class Worker {
     private void sendHeartbeat() {
         unclosedSessions.forEach(id -> connection.sendMessage(new WorkerMessage.CloseSession(id, shuttingDown)));
         if (session != null) {
-            session.sendHeartbeat(name, slotCount);
+            session.sendHeartbeat(name, slotCount, labels);
         }
     }
 

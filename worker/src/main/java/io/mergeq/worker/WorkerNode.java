@@ -34,6 +34,7 @@ public final class WorkerNode implements AutoCloseable {
         this.worker = new Worker(
                 config.name(),
                 config.slots(),
+                config.labels(),
                 new WorkerEnvironment(
                         loop,
                         new Random(),

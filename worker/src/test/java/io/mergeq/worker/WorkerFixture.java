@@ -2,6 +2,7 @@ package io.mergeq.worker;
 
 import io.mergeq.api.mapping.SimulationPayloads;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.config.Labels;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRequest;
@@ -38,6 +39,7 @@ final class WorkerFixture implements CoordinatorTransport {
         worker = new Worker(
                 "worker",
                 4,
+                Labels.DEFAULT,
                 new WorkerEnvironment(
                         loop,
                         new Random(1),

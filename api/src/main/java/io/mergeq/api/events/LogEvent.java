@@ -137,6 +137,50 @@ public sealed interface LogEvent {
         }
     }
 
+    /** The builds that are funded from now on consist of those of {@code jobs} that apply to their targets. */
+    @JsonTypeName("jobs_required")
+    record JobsRequired(List<Job> jobs) implements LogEvent {
+        public JobsRequired {
+            requirePresent("jobs", jobs);
+        }
+
+        public record Job(String name, String command, List<String> labels, List<String> targets) {
+            public Job {
+                requirePresent("name", name);
+                requirePresent("labels", labels);
+                requirePresent("targets", targets);
+            }
+        }
+    }
+
+    /** A job of {@code build} took a slot. Workers and logs know it by the build id {@code run}. */
+    @JsonTypeName("job_started")
+    record JobStarted(String run, String job, String build, String head, String session, String worker)
+            implements LogEvent, BuildEvent {
+        public JobStarted {
+            requirePresent("run", run);
+            requirePresent("job", job);
+            requirePresent("build", build);
+        }
+    }
+
+    @JsonTypeName("job_cancel_requested")
+    record JobCancelRequested(String run, String job, String build, String head, String reason)
+            implements LogEvent, BuildEvent {
+        public JobCancelRequested {
+            requirePresent("run", run);
+        }
+    }
+
+    @JsonTypeName("job_finished")
+    record JobFinished(String run, String job, String build, String head, String result)
+            implements LogEvent, BuildEvent {
+        public JobFinished {
+            requirePresent("run", run);
+            requirePresent("result", result);
+        }
+    }
+
     @JsonTypeName("queue_initialized")
     record QueueInitialized(int budget) implements LogEvent {}
 

@@ -9,6 +9,7 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.event.QueueEventVisitor;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
@@ -69,6 +70,33 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
                 report.result() == BuildResult.FAILED ? report.failedTargets() : null,
                 report.hintedChanges().isEmpty() ? null : mapAll(report.hintedChanges(), ChangeId::value),
                 report.message().isEmpty() ? null : report.message());
+    }
+
+    @Override
+    public void visit(QueueEvent.JobsRequired required) {
+        result = new LogEvent.JobsRequired(required.jobs().stream()
+                .map(job -> new LogEvent.JobsRequired.Job(job.name(), job.command(), job.labels(), job.targets()))
+                .toList());
+    }
+
+    @Override
+    public void visit(QueueEvent.JobUpdated updated) {
+        BuildRecord record = updated.run();
+        BuildSpec spec = record.spec();
+        String run = spec.id().toString();
+        String job = Objects.requireNonNull(spec.job());
+        String build = Objects.requireNonNull(spec.parent()).toString();
+        String head = spec.head().value();
+        result = switch (record.state()) {
+            case RUNNING ->
+                new LogEvent.JobStarted(run, job, build, head, spec.session().value(), spec.workerName());
+            case CANCELLING ->
+                new LogEvent.JobCancelRequested(
+                        run, job, build, head, ApiJson.formatEnum(Objects.requireNonNull(record.cancelReason())));
+            case FINISHED ->
+                new LogEvent.JobFinished(
+                        run, job, build, head, ApiJson.formatEnum(Objects.requireNonNull(record.result())));
+        };
     }
 
     @Override

@@ -37,13 +37,13 @@ public final class StatusMapper {
     public static @Nullable FaultStatus fromQuarantine(@Nullable Fault fault) {
         return fault == null
                 ? null
-                : new FaultStatus(fault.sinceMs(), fault.build().toString());
+                : new FaultStatus(fault.sinceMs(), fault.build().toString(), fault.job());
     }
 
     public static @Nullable FaultStatus fromOutage(@Nullable Outage outage) {
         return outage == null
                 ? null
-                : new FaultStatus(outage.sinceMs(), outage.build().toString());
+                : new FaultStatus(outage.sinceMs(), outage.build().toString(), null);
     }
 
     /** Returns the status of {@code mainline}, or null for a queue without a repository whose mainline is not broken. */

@@ -8,12 +8,15 @@ import io.mergeq.api.mapping.LogEventMapper;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.BuildCompletion;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
@@ -49,6 +52,20 @@ class LogEntryTest {
             SESSION.id(),
             "w",
             0);
+    private static final BuildSpec RUN = new BuildSpec(
+            new BuildId(4),
+            CHANGE.id(),
+            BuildKind.HEDGE,
+            0,
+            BUILD.assumesNotLanded(),
+            BUILD.assumesNotLanded(),
+            0,
+            SESSION.id(),
+            "w",
+            0,
+            "c0",
+            "test",
+            BUILD.id());
     private static final List<LandingIntent.Member> MEMBERS = List.of(new LandingIntent.Member(CHANGE.id(), "c1"));
     private static final List<QueueEvent> EVENTS = List.of(
             new QueueEvent.QueueInitialized(8),
@@ -60,6 +77,11 @@ class LogEntryTest {
             new QueueEvent.BuildFunded(BUILD),
             new QueueEvent.BuildCancelRequested(BUILD, CancelReason.REFUTED),
             new QueueEvent.BuildFinished(BUILD, new BuildReport(BuildResult.FAILED, List.of("t"), "message")),
+            new QueueEvent.JobsRequired(List.of(new RequiredJob("test", "make", List.of("linux"), List.of("t")))),
+            new QueueEvent.JobUpdated(new BuildRecord(RUN, null, null, List.of())),
+            new QueueEvent.JobUpdated(new BuildRecord(RUN, CancelReason.OTHER_JOB_FAILED, null, List.of())),
+            new QueueEvent.JobUpdated(new BuildRecord(
+                    RUN, null, new BuildCompletion(BuildReport.of(BuildResult.PASSED), 1, false), List.of())),
             new QueueEvent.SessionOpened(SESSION),
             new QueueEvent.SessionSuspicionChanged(SESSION),
             new QueueEvent.SessionClosed(SESSION),

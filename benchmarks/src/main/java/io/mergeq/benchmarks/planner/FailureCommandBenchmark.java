@@ -66,7 +66,8 @@ public final class FailureCommandBenchmark implements Runnable {
     private void failChange(int index) {
         ChangeId id = new ChangeId("c" + index);
         applyCommand(
-                "fund-check", new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("own-" + index), id, SESSION));
+                "fund-check",
+                new AttributionCommand.FundCheck(Purpose.BASELINE, List.of("own-" + index), id, SESSION, null));
         BuildId check = new BuildId(machine.getView().getLastBuildId());
         runFailingBuild(index);
         applyCommand("defer", new Command.FailChange(id, null));

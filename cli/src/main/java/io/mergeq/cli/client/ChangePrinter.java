@@ -9,6 +9,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangePage;
 import io.mergeq.api.ChangeSummary;
+import io.mergeq.api.JobDetail;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
@@ -16,6 +17,7 @@ import io.mergeq.cli.TerminalText;
 import java.io.PrintWriter;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,16 @@ final class ChangePrinter {
                     Objects.requireNonNullElse(build.jobUrl(), build.worker()),
                     formatList(build.assumesLanded(), build.assumesLandedCount(), MAX_CELL_VALUES),
                     formatList(build.assumesNotLanded(), build.assumesNotLandedCount(), MAX_CELL_VALUES));
+            for (JobDetail job : Objects.<List<JobDetail>>requireNonNullElse(build.jobs(), List.of())) {
+                table.addRow(
+                        job.run(),
+                        "  job " + job.name(),
+                        formatEnum(job.state()),
+                        null,
+                        job.jobUrl() != null ? job.jobUrl() : job.worker(),
+                        null,
+                        null);
+            }
         }
         return table;
     }

@@ -5,6 +5,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.BuildLog;
 import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.JobDetail;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ClientOptions;
@@ -13,9 +14,11 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.TerminalText;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +30,10 @@ import picocli.CommandLine.Parameters;
 public final class LogsCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MS = 500;
 
+    /** In ascending order of preference. */
+    private static final List<JobDetail.State> PREFERRED_JOB_STATES =
+            List.of(JobDetail.State.PASSED, JobDetail.State.RUNNING, JobDetail.State.LOST, JobDetail.State.FAILED);
+
     @Parameters(
             arity = "0..1",
             paramLabel = "ID",
@@ -36,6 +43,13 @@ public final class LogsCommand implements Callable<Integer> {
 
     @Option(names = "--build", paramLabel = "BUILD", description = "The build to print, such as b12.")
     private @Nullable String build;
+
+    @Option(
+            names = "--job",
+            paramLabel = "NAME",
+            description =
+                    "The required job to print, of a change's build. Default: the failed one, or else a running one.")
+    private @Nullable String job;
 
     @Option(
             names = {"-f", "--follow"},
@@ -51,13 +65,15 @@ public final class LogsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        if (build != null) {
+        if (job != null && id == null) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, "--job requires a change ID");
+        } else if (build != null) {
             BuildLog.parseBuildId("--build", build);
         } else if (id == null) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "a change ID or --build is required");
         }
         QueueClient client = clientOptions.createClient();
-        String selected = id == null ? Objects.requireNonNull(build) : selectBuild(readChange(client, id));
+        String selected = id == null ? Objects.requireNonNull(build) : selectRun(readChange(client, id));
         String partialLine = "";
         for (long offset = 0; !output.getWriter().checkError(); Thread.sleep(POLL_INTERVAL_MS)) {
             BuildLog log = client.getBuildLog(selected, offset);
@@ -98,6 +114,26 @@ public final class LogsCommand implements Callable<Integer> {
                 .filter(candidate -> candidate.state() == BuildDetail.State.RUNNING)
                 .min(Comparator.comparing(candidate -> candidate.kind() == BuildDetail.Kind.PROBE))
                 .map(BuildDetail::id);
+    }
+
+    private String selectRun(ChangeDetail change) {
+        String selected = selectBuild(change);
+        List<JobDetail> jobs = change.builds().stream()
+                .filter(candidate -> candidate.id().equals(selected))
+                .flatMap(candidate -> Stream.ofNullable(candidate.jobs()))
+                .findFirst()
+                .orElse(List.of());
+        if (jobs.isEmpty() && job == null) {
+            return selected;
+        }
+        return jobs.stream()
+                .filter(candidate -> candidate.run() != null && (job == null || job.equals(candidate.name())))
+                .max(Comparator.comparingInt(candidate -> PREFERRED_JOB_STATES.indexOf(candidate.state())))
+                .map(JobDetail::run)
+                .orElseThrow(() -> new ApiException(
+                        ErrorCode.NOT_FOUND,
+                        "build " + selected + " has started no such job; its jobs are "
+                                + jobs.stream().map(JobDetail::name).toList()));
     }
 
     private String selectBuild(ChangeDetail change) {

@@ -48,7 +48,11 @@ public final class WorkersCommand implements Callable<Integer> {
         cluster.workers().stream()
                 .sorted(Comparator.comparing(ClusterStatus.WorkerStatus::name))
                 .forEachOrdered(worker -> {
-                    table.addRow(worker.name(), formatState(worker), worker.buildCount(), worker.slotCount());
+                    table.addRow(
+                            worker.name() + (worker.labels() == null ? "" : " " + worker.labels()),
+                            formatState(worker),
+                            worker.buildCount(),
+                            worker.slotCount());
                     disconnectedNames.remove(worker.name());
                 });
         cluster.lostWorkers()
@@ -63,7 +67,9 @@ public final class WorkersCommand implements Callable<Integer> {
 
     private static String formatState(ClusterStatus.WorkerStatus worker) {
         if (worker.quarantine() != null && !worker.drained() && !worker.suspected()) {
-            return "quarantined (build " + worker.quarantine().build() + ")";
+            String job = worker.quarantine().job();
+            return "quarantined" + (job == null ? "" : " for job " + job) + " (build "
+                    + worker.quarantine().build() + ")";
         }
         if (!worker.drained()) {
             return worker.suspected() ? "suspected" : "active";

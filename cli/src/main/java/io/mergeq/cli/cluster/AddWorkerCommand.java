@@ -2,6 +2,7 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.LabelOption;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Token;
@@ -27,6 +28,9 @@ final class AddWorkerCommand implements Callable<Integer> {
 
     @Mixin
     private OutputOptions output = new OutputOptions();
+
+    @Mixin
+    private LabelOption labels = new LabelOption();
 
     @Option(
             names = "--ci",
@@ -59,7 +63,8 @@ final class AddWorkerCommand implements Callable<Integer> {
                         credentials.revocationTimesMs().get().getOrDefault(name, 0L) + 1);
                 Token token = new WorkerCredential(kind, name, issuedAtMs).createToken(credentials.peerToken());
                 Path file = ClusterDirectory.writeWorkerConfig(
-                        template.withIdentity(name, token), directory.getAddedWorkerDirectory(name));
+                        labels.applyLabels(template).withIdentity(name, token),
+                        directory.getAddedWorkerDirectory(name));
                 workers.add(new AddedWorker(name, file.toString()));
             }
         }

@@ -3,6 +3,7 @@ package io.mergeq.cli.node;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.LabelOption;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.worker.JobClaimClient;
 import io.mergeq.worker.JobLimits;
@@ -27,6 +28,9 @@ public final class JobCommand implements Callable<Integer> {
 
     @Mixin
     private NodeRunner runner = new NodeRunner();
+
+    @Mixin
+    private LabelOption labels = new LabelOption();
 
     @Option(
             names = "--url",
@@ -56,7 +60,7 @@ public final class JobCommand implements Callable<Integer> {
                     ExitStatus.USAGE_ERROR,
                     "the environment variable " + TICKET_VARIABLE + " must hold the ticket from the launcher");
         }
-        WorkerConfig stored = WorkerConfig.load(runner.getConfigFile());
+        WorkerConfig stored = labels.applyLabels(WorkerConfig.load(runner.getConfigFile()));
         // Concurrent jobs on one machine take different subdirectories, and later jobs reuse their mirrors and caches.
         for (int index = 0; ; index++) {
             Path directory = runner.resolveDataDirectory(stored.dataDirectory()).resolve(Integer.toString(index));

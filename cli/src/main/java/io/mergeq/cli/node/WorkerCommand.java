@@ -3,6 +3,7 @@ package io.mergeq.cli.node;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.cli.LabelOption;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.worker.WorkerNode;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Option;
 public final class WorkerCommand implements Callable<Integer> {
     @Mixin
     private NodeRunner runner = new NodeRunner();
+
+    @Mixin
+    private LabelOption labels = new LabelOption();
 
     @Option(names = "--name", paramLabel = "NAME", converter = Converters.Name.class, description = "Overrides name.")
     private Optional<String> name = Optional.empty();
@@ -40,7 +44,8 @@ public final class WorkerCommand implements Callable<Integer> {
                     runner.getConfigFile() + ": the token was not issued to a worker named '" + stored.name()
                             + "'; create a configuration for each worker with 'mergeq cluster add-worker NAME'");
         }
-        WorkerConfig config = stored.withSlots(slots.orElse(stored.slots()))
+        WorkerConfig config = labels.applyLabels(stored)
+                .withSlots(slots.orElse(stored.slots()))
                 .withDataDirectory(runner.resolveDataDirectory(stored.dataDirectory()));
         return runner.runNode(config.dataDirectory(), () -> {
             WorkerNode node = WorkerNode.start(config);

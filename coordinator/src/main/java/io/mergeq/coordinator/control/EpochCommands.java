@@ -29,7 +29,15 @@ public final class EpochCommands {
     public static List<Command> createCommands(long epoch, SlotLedger ledger, long configuredLeaseMs) {
         List<Command> commands = new ArrayList<>();
         commands.add(new Command.StartEpoch(epoch, computeLeaseMs(ledger, configuredLeaseMs)));
+        List<Build> slotHolders = new ArrayList<>(ledger.getJobRuns());
         for (Build build : ledger.getChargedBuilds()) {
+            if (build.hasJobs()) {
+                commands.add(new Command.PreemptBuild(build.getId()));
+            } else {
+                slotHolders.add(build);
+            }
+        }
+        for (Build build : slotHolders) {
             commands.add(new Command.PreemptBuild(build.getId()));
             commands.add(new Command.FinishBuild(
                     build.getId(), build.getSpec().session(), BuildReport.of(BuildResult.CANCELLED)));

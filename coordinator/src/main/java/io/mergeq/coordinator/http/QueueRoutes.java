@@ -3,14 +3,18 @@ package io.mergeq.coordinator.http;
 import io.mergeq.api.ClusterStatus;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.mapping.StatusMapper;
+import io.mergeq.config.Labels;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.health.ClusterHealth;
 import io.mergeq.coordinator.monitoring.QueueMonitor;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.FinalState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -61,7 +65,7 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                 ledger.getEffectiveBudget(),
                 queue.getControlVersion(),
                 runningCount,
-                ledger.getChargedBuilds().size() - runningCount,
+                ledger.countChargedSlots() - runningCount,
                 (int) sessions.stream()
                         .filter(session -> !session.isUnclaimed())
                         .count(),
@@ -82,6 +86,11 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
     private static List<ClusterStatus.WorkerStatus> listWorkers(QueueView queue) {
         SlotLedger ledger = queue.getLedger();
         Set<String> drainedWorkers = ledger.getDrainedWorkers();
+        Map<String, Fault> quarantines = new HashMap<>();
+        queue.getAttribution()
+                .getQuarantines()
+                .values()
+                .forEach(fault -> quarantines.putIfAbsent(fault.workerName(), fault));
         return ledger.getSessions().stream()
                 .filter(session -> !session.isUnclaimed())
                 .map(session -> new ClusterStatus.WorkerStatus(
@@ -90,8 +99,10 @@ record QueueRoutes(QueueService service, ReadExecutor reads, QueueMonitor monito
                         ledger.getSessionBuilds(session.id()).size(),
                         session.suspected(),
                         drainedWorkers.contains(session.workerName()),
-                        StatusMapper.fromQuarantine(
-                                queue.getAttribution().getQuarantines().get(session.workerName()))))
+                        StatusMapper.fromQuarantine(quarantines.get(session.workerName())),
+                        session.labels().isEmpty() || session.labels().equals(Labels.DEFAULT)
+                                ? null
+                                : session.labels()))
                 .toList();
     }
 }

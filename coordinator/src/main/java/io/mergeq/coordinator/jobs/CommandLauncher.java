@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the operator's shell command, with the coordinator's environment and outside the sandbox. */
-record CommandLauncher(String command) implements Launcher {
+record CommandLauncher(String command, String labels) implements Launcher {
     private static final int MAX_ERROR_BYTES = 500;
 
     @Override
@@ -23,7 +23,14 @@ record CommandLauncher(String command) implements Launcher {
             ProcessBuilder builder = new ProcessBuilder("sh", "-ec", command)
                     .redirectErrorStream(true)
                     .redirectOutput(outputFile.toFile());
-            builder.environment().putAll(Map.of("MERGEQ_TICKET", ticket.value(), "MERGEQ_BUILD_ID", build.toString()));
+            builder.environment()
+                    .putAll(Map.of(
+                            "MERGEQ_TICKET",
+                            ticket.value(),
+                            "MERGEQ_BUILD_ID",
+                            build.toString(),
+                            "MERGEQ_LABELS",
+                            labels));
             int exitStatus = awaitExit(builder.start());
             if (exitStatus != 0) {
                 throw new IOException("the command exited with status " + exitStatus + ": "

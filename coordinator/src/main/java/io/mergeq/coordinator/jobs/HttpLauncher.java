@@ -15,17 +15,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Sends the operator's POST request. Neither a ticket nor a build id needs escaping in JSON or in a form. */
+/** Sends the operator's POST request. No placeholder's value needs escaping in JSON or in a form. */
 final class HttpLauncher implements Launcher {
     private static final int MAX_ERROR_LENGTH = 500;
 
     private final LauncherConfig.HttpPost post;
+    private final String labels;
     private final HttpClient client;
 
-    HttpLauncher(LauncherConfig.HttpPost post) {
+    HttpLauncher(LauncherConfig.HttpPost post, String labels) {
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         post.tls().map(ClientTls::createSslContext).ifPresent(builder::sslContext);
         this.post = post;
+        this.labels = labels;
         this.client = builder.build();
     }
 
@@ -33,7 +35,8 @@ final class HttpLauncher implements Launcher {
     public void launchJob(Token ticket, BuildId build) throws IOException, InterruptedException {
         String body = post.body()
                 .replace(LauncherConfig.TICKET_PLACEHOLDER, ticket.value())
-                .replace("${build}", build.toString());
+                .replace("${build}", build.toString())
+                .replace("${labels}", labels);
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(post.url()).POST(HttpRequest.BodyPublishers.ofString(body));
         post.headers().forEach(header -> request.header(header.getKey(), header.getValue()));

@@ -5,14 +5,18 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.config.Credentials;
+import io.mergeq.config.Labels;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.protocol.session.JobClaimProto;
 import io.mergeq.protocol.session.JobClaimServiceGrpc;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 
@@ -36,6 +40,7 @@ public final class JobClaimEndpoint extends JobClaimServiceGrpc.JobClaimServiceI
         try {
             WorkerCredential agent = WorkerAuthenticator.getCaller();
             SessionId session = verifyRequest(agent, request);
+            requireLabels(session, request.getLabelsList());
             JobClaim claim = new JobClaim(request.getClaimId(), Strings.emptyToNull(request.getJobUrl()));
             JobClaimProto.ClaimResponse.Builder response = JobClaimProto.ClaimResponse.newBuilder();
             if (service.executeCommand(new Command.ClaimSession(session, claim))
@@ -50,6 +55,23 @@ public final class JobClaimEndpoint extends JobClaimServiceGrpc.JobClaimServiceI
             observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
         } catch (StatusRuntimeException e) {
             observer.onError(e);
+        }
+    }
+
+    /** Refuses a job that could not run what it was launched for, and leaves its ticket unused. */
+    private void requireLabels(SessionId id, List<String> labels) {
+        List<String> expected = service.readState(queue -> Optional.ofNullable(
+                                queue.getLedger().findSession(id))
+                        .filter(session ->
+                                !queue.getLedger().getJobs().getRequiredJobs().isEmpty())
+                        .map(WorkerSession::labels)
+                        .orElse(List.of()))
+                .join();
+        if (expected.equals(Labels.DEFAULT) ? labels.isEmpty() : !labels.containsAll(expected)) {
+            throw Status.INVALID_ARGUMENT
+                    .withDescription("the ticket needs release 0.4 or later and --label " + String.join(",", expected)
+                            + ", but this job has the labels " + labels)
+                    .asRuntimeException();
         }
     }
 

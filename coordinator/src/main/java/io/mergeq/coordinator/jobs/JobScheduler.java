@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.jobs;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.config.CoordinatorConfig;
@@ -9,15 +10,19 @@ import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -50,19 +55,27 @@ public final class JobScheduler implements AutoCloseable {
     private final QueueService service;
     private final long leaseMs;
     private final int maxJobCount;
-    private final Optional<LaunchTracker> tracker;
+    private final List<Platform> platforms = new ArrayList<>();
+
+    /** The jobs with one set of labels. A platform that only an earlier configuration had has no {@code tracker}. */
+    private record Platform(String namePrefix, List<String> labels, Optional<LaunchTracker> tracker) {}
 
     private JobScheduler(CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service) {
         this.service = service;
         this.leaseMs = config.timings().leaseDuration().toMillis();
         this.maxJobCount = launcher.map(LauncherConfig::maxJobCount).orElse(0);
-        this.tracker = launcher.map(settings -> new LaunchTracker(
+        launcher.ifPresent(settings -> settings.platforms().forEach(labels -> addPlatform(config, settings, labels)));
+    }
+
+    private void addPlatform(CoordinatorConfig config, LauncherConfig settings, List<String> labels) {
+        LaunchTracker tracker = new LaunchTracker(
                 settings,
-                Launcher.create(settings.request()),
+                Launcher.create(settings.request(), labels),
                 session -> new WorkerCredential(WorkerCredential.Kind.TICKET, session.value(), 0)
                         .createToken(config.credentials().peerToken()),
                 launchThreads,
-                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        platforms.add(new Platform(JobSessions.getNamePrefix(labels), labels, Optional.of(tracker)));
     }
 
     public static JobScheduler start(
@@ -71,12 +84,7 @@ public final class JobScheduler implements AutoCloseable {
         long intervalMs = launcher.isPresent() ? STEP_INTERVAL_MS : CLEANUP_INTERVAL_MS;
         Future<?> unused = scheduler.stepThread.scheduleWithFixedDelay(
                 scheduler::runStep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-        health.addCheck(
-                HealthProblem.Kind.CI_UNAVAILABLE,
-                () -> scheduler
-                        .tracker
-                        .filter(launches -> service.getNodeStatus().isLeader())
-                        .flatMap(LaunchTracker::findProblem));
+        health.addCheck(HealthProblem.Kind.CI_UNAVAILABLE, scheduler::findProblem);
         return scheduler;
     }
 
@@ -86,18 +94,23 @@ public final class JobScheduler implements AutoCloseable {
         launchThreads.shutdownNow();
     }
 
+    private Optional<String> findProblem() {
+        return platforms.stream()
+                .filter(platform -> service.getNodeStatus().isLeader())
+                .flatMap(platform -> platform
+                        .tracker
+                        .flatMap(LaunchTracker::findProblem)
+                        .map(problem -> platforms.size() == 1
+                                ? problem
+                                : "for " + String.join(",", platform.labels) + ", " + problem)
+                        .stream())
+                .findFirst();
+    }
+
     private void runStep() {
         try {
             if (service.getNodeStatus().isLeader()) {
-                JobSessions sessions = service.readState(JobSessions::readQueue).join();
-                tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
-                long usefulCount = sessions.claimedSessions().size()
-                        + tracker.map(launches -> launches.getUnclaimedLimit(sessions))
-                                .orElse(0L);
-                int missingCount = (int) Math.min(usefulCount, Math.min(sessions.maxCount(), maxJobCount))
-                        - sessions.workerNames().size();
-                openSessions(sessions, Math.max(0, missingCount));
-                closeSessions(sessions, Math.max(0, -missingCount));
+                service.readState(this::readPlatforms).join().forEach(this::updatePlatform);
             }
         } catch (RuntimeException e) {
             if (!(e.getCause() instanceof ServiceUnavailableException) && !stepThread.isShutdown()) {
@@ -106,18 +119,51 @@ public final class JobScheduler implements AutoCloseable {
         }
     }
 
-    private void openSessions(JobSessions sessions, int count) {
+    private Map<Platform, JobSessions> readPlatforms(QueueView queue) {
+        Map<String, Platform> byPrefix = new LinkedHashMap<>();
+        platforms.forEach(platform -> byPrefix.put(platform.namePrefix, platform));
+        for (WorkerSession session : queue.getLedger().getSessions()) {
+            if (session.id().isJobSession()) {
+                byPrefix.computeIfAbsent(
+                        JobSessions.findNamePrefix(session),
+                        prefix -> new Platform(prefix, List.of(), Optional.empty()));
+            }
+        }
+        return Maps.toMap(
+                byPrefix.values(), platform -> JobSessions.readQueue(queue, platform.namePrefix, platform.labels));
+    }
+
+    private void updatePlatform(Platform platform, JobSessions sessions) {
+        platform.tracker.ifPresent(launches -> executeCommands(launches.launchJobs(sessions)));
+        long usefulCount = sessions.claimedSessions().size()
+                + platform.tracker
+                        .map(launches -> launches.getUnclaimedLimit(sessions))
+                        .orElse(0L);
+        int missingCount = (int) Math.min(usefulCount, Math.min(sessions.maxCount(), maxJobCount))
+                - sessions.workerNames().size();
+        openSessions(platform, sessions, Math.max(0, missingCount));
+        closeSessions(platform.tracker, sessions, Math.max(0, -missingCount));
+        if (platform.tracker.isPresent()) {
+            executeCommands(Lists.transform(sessions.unlabeledSessions(), id -> createOpening(platform, id)));
+        }
+    }
+
+    private Command createOpening(Platform platform, SessionId id) {
+        return new Command.OpenSession(id, id.getJobWorkerName(), 1, leaseMs, platform.labels);
+    }
+
+    private void openSessions(Platform platform, JobSessions sessions, int count) {
         long nowMs = System.currentTimeMillis();
         executeCommands(IntStream.iterate(1, number -> number + 1)
-                .mapToObj(number -> "job-" + number)
+                .mapToObj(number -> platform.namePrefix + number)
                 .filter(name -> !sessions.workerNames().contains(name))
                 .limit(count)
-                .<Command>map(name -> new Command.OpenSession(SessionId.forJob(nowMs, name), name, 1, leaseMs))
+                .map(name -> createOpening(platform, SessionId.forJob(nowMs, name)))
                 .toList());
     }
 
     /** Claims each session first, because a job may have claimed it since it was read. Those without a job go first, and of those the idle ones. */
-    private void closeSessions(JobSessions sessions, int count) {
+    private void closeSessions(Optional<LaunchTracker> tracker, JobSessions sessions, int count) {
         List<SessionId> surplus = Stream.concat(
                         Lists.reverse(sessions.idleSessions()).stream(),
                         Lists.reverse(sessions.waitingBuilds()).stream().map(JobSessions.WaitingBuild::session))

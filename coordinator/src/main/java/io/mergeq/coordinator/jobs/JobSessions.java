@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.jobs;
 
+import io.mergeq.config.Labels;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.Build;
@@ -15,15 +16,16 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A copy of what the queue's state says about job sessions.
+ * A copy of what the queue's state says about the job sessions of one platform.
  *
  * @param maxCount the budget, or 0 while some coordinator does not support claims
  * @param workerNames the names of all job sessions, claimed or not
  * @param idleSessions the unclaimed sessions without a build, oldest first
  * @param waitingBuilds the builds of unclaimed sessions, oldest first
  * @param claimedSessions the sessions whose job has started
- * @param hasActiveWorker whether a permanent worker or a started job accepts builds
- * @param freeWorkerSlotCount the free slots of permanent workers that accept builds
+ * @param hasActiveWorker whether a permanent worker, a started job or another platform accepts builds
+ * @param freeWorkerSlotCount the free slots of permanent workers that accept this platform's builds
+ * @param unlabeledSessions the unclaimed sessions that were opened before the queue stored labels
  */
 record JobSessions(
         int maxCount,
@@ -32,25 +34,43 @@ record JobSessions(
         List<WaitingBuild> waitingBuilds,
         Set<SessionId> claimedSessions,
         boolean hasActiveWorker,
-        int freeWorkerSlotCount) {
+        int freeWorkerSlotCount,
+        List<SessionId> unlabeledSessions) {
     record WaitingBuild(SessionId session, BuildId id, boolean cancelling) {}
 
-    static JobSessions readQueue(QueueView queue) {
+    /** Returns the start of the worker names of the platform with {@code labels}, which a number follows. */
+    static String getNamePrefix(List<String> labels) {
+        return labels.equals(Labels.DEFAULT) ? "job-" : "job-" + String.join("@", labels) + "-";
+    }
+
+    /** Returns the {@link #getNamePrefix} of {@code session}, or an empty string for a permanent worker. */
+    static String findNamePrefix(WorkerSession session) {
+        return session.id().isJobSession()
+                ? session.workerName().substring(0, session.workerName().lastIndexOf('-') + 1)
+                : "";
+    }
+
+    static JobSessions readQueue(QueueView queue, String namePrefix, List<String> labels) {
         SlotLedger ledger = queue.getLedger();
         Set<String> workerNames = new HashSet<>();
         List<SessionId> idleSessions = new ArrayList<>();
         List<WaitingBuild> waitingBuilds = new ArrayList<>();
+        List<SessionId> unlabeledSessions = new ArrayList<>();
         Set<SessionId> claimedSessions = new HashSet<>();
         for (WorkerSession session : ledger.getSessions()) {
-            if (session.id().isJobSession()) {
-                workerNames.add(session.workerName());
+            if (!findNamePrefix(session).equals(namePrefix)) {
+                continue;
             }
+            workerNames.add(session.workerName());
             if (session.claim() != null) {
                 claimedSessions.add(session.id());
             } else if (session.isUnclaimed()) {
                 List<Build> builds = ledger.getSessionBuilds(session.id());
                 builds.forEach(build -> waitingBuilds.add(new WaitingBuild(
                         session.id(), build.getId(), build.getRecord().state() == BuildState.CANCELLING)));
+                if (session.labels().isEmpty() && queue.getRulesVersion() >= RulesVersion.V3) {
+                    unlabeledSessions.add(session.id());
+                }
                 if (builds.isEmpty()) {
                     idleSessions.add(session.id());
                 }
@@ -63,10 +83,15 @@ record JobSessions(
                 idleSessions,
                 waitingBuilds,
                 claimedSessions,
-                ledger.streamActiveSessions().anyMatch(session -> !session.isUnclaimed()),
+                ledger.streamActiveSessions()
+                        .anyMatch(session -> !session.isUnclaimed()
+                                || !findNamePrefix(session).equals(namePrefix)),
                 ledger.streamActiveSessions()
                         .filter(session -> !session.id().isJobSession())
+                        .filter(session -> ledger.getJobs().getRequiredJobs().stream()
+                                .allMatch(job -> !job.acceptsWorker(labels) || ledger.acceptsJob(session, job.name())))
                         .mapToInt(ledger::countFreeSlots)
-                        .sum());
+                        .sum(),
+                unlabeledSessions);
     }
 }

@@ -71,7 +71,8 @@ final class LaunchTracker {
         this.executor = executor;
         this.monotonicTimeMs = monotonicTimeMs;
         this.startTimeout = config.startTimeout();
-        this.limiter = new LaunchLimiter(config.maxLaunchesPerMinute());
+        this.limiter = new LaunchLimiter(
+                Math.max(1, config.maxLaunchesPerMinute() / config.platforms().size()));
     }
 
     /**

@@ -5,15 +5,17 @@ import io.mergeq.config.Token;
 import io.mergeq.core.ledger.BuildId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** Asks a CI system for one job. The system may start none, or several, whatever the result. Thread-safe. */
 interface Launcher {
     Duration TIMEOUT = Duration.ofSeconds(30);
 
-    static Launcher create(LauncherConfig.Request request) {
+    static Launcher create(LauncherConfig.Request request, List<String> labels) {
+        String labelList = String.join(",", labels);
         return request instanceof LauncherConfig.HttpPost post
-                ? new HttpLauncher(post)
-                : new CommandLauncher(((LauncherConfig.ShellCommand) request).command());
+                ? new HttpLauncher(post, labelList)
+                : new CommandLauncher(((LauncherConfig.ShellCommand) request).command(), labelList);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Lists;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
@@ -11,6 +12,7 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.AtomicPushCheck;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
+import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteIdentity;
@@ -23,12 +25,14 @@ final class GitLandingRepository implements LandingRepository {
     private final MainlineInspector inspector;
     private final LandingOptions options;
     private final IntentPusher pusher;
+    private final JobFile jobFile;
     private final AtomicPushCheck atomicPushes;
 
     GitLandingRepository(Mirror mirror, MainlineInspector inspector, LandingOptions options) {
         this.mirror = mirror;
         this.inspector = inspector;
         this.options = options;
+        this.jobFile = new JobFile(mirror.getGit());
         this.pusher = new IntentPusher(mirror, options);
         this.atomicPushes = new AtomicPushCheck(mirror);
     }
@@ -59,6 +63,16 @@ final class GitLandingRepository implements LandingRepository {
     public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
             throws GitException {
         return inspector.findGraphErrors(tip, commits, changes);
+    }
+
+    @Override
+    public List<RequiredJob> readJobs(String commit) throws GitException {
+        return jobFile.readJobs(commit);
+    }
+
+    @Override
+    public int countCommitsBeforeJobEdit(String tip, List<String> commits) throws GitException {
+        return jobFile.countCommitsBeforeEdit(tip, commits);
     }
 
     @Override

@@ -128,6 +128,8 @@ public final class Lander {
         String tip = repository.fetchMainline();
         if (!recorder.isRecorded(state, tip)) {
             recorder.recordTip(state, tip);
+        } else if (!recorder.synchronizeJobs(state, tip)) {
+            return StepResult.CONTINUE;
         } else if (state.changes().isEmpty()) {
             polledAt = now;
             reportRemoteError(state, null);
@@ -189,6 +191,8 @@ public final class Lander {
     }
 
     private StepResult finishIntent(LandingIntent intent, LandingState state) throws IOException {
+        // The mirror may lack the commits of another lander.
+        boolean isOwnIntent = intent.equals(checkedIntent);
         IntentOutcome outcome = decideIntent(intent, state);
         if (!minPushInterval.isZero()) {
             int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
@@ -198,6 +202,9 @@ public final class Lander {
         List<ChangeId> changes = intent.getChanges();
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
             queue.executeCommand(new MainlineCommand.CompleteLanding(intent.id()));
+            if (isOwnIntent) {
+                recorder.synchronizeJobs(state, intent.getTipCommit());
+            }
             bisection.recordResolution(changes.size());
             return StepResult.RESOLVED;
         }

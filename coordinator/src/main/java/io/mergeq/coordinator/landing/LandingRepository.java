@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
@@ -7,6 +8,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.JobFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,12 @@ public interface LandingRepository {
     /** Returns the errors of the {@code changes} whose element of {@code commits} makes the target graph invalid. */
     Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes)
             throws GitException;
+
+    /** See {@link JobFile#readJobs}. */
+    List<RequiredJob> readJobs(String commit) throws GitException;
+
+    /** See {@link JobFile#countCommitsBeforeEdit}. */
+    int countCommitsBeforeJobEdit(String tip, List<String> commits) throws GitException;
 
     /** Pushes {@code intent}, whose members are {@code changes}, and abandons it if that fails. */
     IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException;

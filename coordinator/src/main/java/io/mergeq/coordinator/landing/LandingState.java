@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import io.mergeq.core.QueueView;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
@@ -29,7 +30,9 @@ record LandingState(
         @Nullable MainlineBreakage breakage,
         @Nullable String remoteError,
         List<Submission> changes,
-        Set<ChangeId> rewriteConflicts) {
+        Set<ChangeId> rewriteConflicts,
+        List<RequiredJob> jobs,
+        int rulesVersion) {
     private static final int MAX_INTENT_SIZE = 1_000;
 
     static LandingState readState(QueueView queue, Function<ChangeId, Submission> submissionsById) {
@@ -55,6 +58,8 @@ record LandingState(
                 mainline.getHeldChanges().stream()
                         .filter(change -> change.getHoldReason() == HoldReason.REWRITE_CONFLICT)
                         .map(PendingChange::getId)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                queue.getLedger().getJobs().getRequiredJobs(),
+                queue.getRulesVersion());
     }
 }

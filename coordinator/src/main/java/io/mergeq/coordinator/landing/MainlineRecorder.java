@@ -1,12 +1,16 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.config.ConfigException;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
+import io.mergeq.git.landing.JobFile;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +58,29 @@ final class MainlineRecorder {
                 return;
             }
         }
+    }
+
+    /**
+     * Returns whether the queue already requires the jobs of its recorded {@code tip}, and otherwise records them. It throws while
+     * they cannot be recorded, so that nothing lands without them.
+     */
+    boolean synchronizeJobs(LandingState state, String tip) throws GitException {
+        List<RequiredJob> jobs;
+        try {
+            jobs = repository.readJobs(tip);
+        } catch (ConfigException e) {
+            throw new GitException("nothing lands until a direct push repairs " + e.getMessage());
+        }
+        if (jobs.equals(state.jobs())) {
+            return true;
+        }
+        MainlineCommand command = new MainlineCommand.RequireJobs(tip, jobs);
+        if (RulesVersion.findRejection(command, state.rulesVersion()) != null) {
+            throw new GitException(
+                    "nothing lands until every coordinator is upgraded, because the mainline has " + JobFile.PATH);
+        }
+        queue.executeCommand(command);
+        return false;
     }
 
     private boolean commitUpdate(MainlineUpdate update, long expectedSequence) {

@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.landing;
 
+import io.mergeq.config.ConfigException;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.Build;
@@ -37,7 +38,18 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PrefixBi
             rejectChange(firstId, tip, FailureReason.INVALID_TARGET_GRAPH, graphError);
             return List.of();
         }
-        List<LandingIntent.Member> members = IntStream.range(0, coveredCount)
+        int unchangedJobsCount = repository.countCommitsBeforeJobEdit(tip, result.commits());
+        if (unchangedJobsCount == 0 && !result.commits().isEmpty()) {
+            try {
+                repository.readJobs(result.commits().get(0));
+            } catch (ConfigException e) {
+                rejectChange(firstId, tip, FailureReason.INVALID_JOB_FILE, String.valueOf(e.getMessage()));
+                return List.of();
+            }
+        }
+        // An edit of the jobs lands alone, because the changes after it need the new jobs.
+        int maxCount = Math.min(coveredCount, Math.max(1, unchangedJobsCount));
+        List<LandingIntent.Member> members = IntStream.range(0, maxCount)
                 .mapToObj(index -> new LandingIntent.Member(
                         changes.get(index).spec().id(), result.commits().get(index)))
                 .takeWhile(member -> !graphErrors.containsKey(member.change()))

@@ -66,17 +66,31 @@ public final class BuildDispatcher {
 
     public void observeEvent(QueueEvent event) {
         if (event instanceof QueueEvent.BuildFunded funded) {
-            WorkerStream stream = streamsBySession.get(funded.build().session());
-            Build build = getLedger().findChargedBuild(funded.build().id());
-            if (stream != null && build != null && isRunning(build)) {
-                sendStart(stream, build);
+            dispatchStart(funded.build());
+        } else if (event instanceof QueueEvent.BuildCancelRequested cancel
+                && cancel.build().job() == null) {
+            dispatchCancel(cancel.build());
+        } else if (event instanceof QueueEvent.JobUpdated updated) {
+            if (updated.run().state() == BuildState.RUNNING) {
+                dispatchStart(updated.run().spec());
+            } else if (updated.run().state() == BuildState.CANCELLING) {
+                dispatchCancel(updated.run().spec());
             }
-        } else if (event instanceof QueueEvent.BuildCancelRequested cancel) {
-            BuildSpec build = cancel.build();
-            WorkerStream stream = streamsBySession.get(build.session());
-            if (stream != null) {
-                stream.sendMessage(new CoordinatorMessage.CancelBuild(build.session(), build.id()));
-            }
+        }
+    }
+
+    private void dispatchStart(BuildSpec spec) {
+        WorkerStream stream = streamsBySession.get(spec.session());
+        Build build = getLedger().findChargedBuild(spec.id());
+        if (stream != null && build != null && isRunning(build) && !build.hasJobs()) {
+            sendStart(stream, build);
+        }
+    }
+
+    private void dispatchCancel(BuildSpec spec) {
+        WorkerStream stream = streamsBySession.get(spec.session());
+        if (stream != null) {
+            stream.sendMessage(new CoordinatorMessage.CancelBuild(spec.session(), spec.id()));
         }
     }
 
@@ -116,6 +130,10 @@ public final class BuildDispatcher {
         return store.getView().getLastBuildId();
     }
 
+    int getRulesVersion() {
+        return store.getView().getRulesVersion();
+    }
+
     public SlotLedger getLedger() {
         return store.getView().getLedger();
     }
@@ -142,13 +160,14 @@ public final class BuildDispatcher {
         LOGGER.warn(
                 "Build {} of {} will not start: the payloads of its dependencies exceed {} bytes",
                 id,
-                build.getHead(),
+                build.getSpec().head(),
                 BuildRequestLimit.MAX_DEPENDENCY_PAYLOAD_BYTES);
         oversizedBuilds.add(id);
         loop.scheduleTask(
                 PREEMPTION_DELAY_MS,
                 () -> loop.handleCompletion(
-                        commands.executeCommand(new Command.PreemptBuild(id)),
+                        commands.executeCommand(new Command.PreemptBuild(
+                                Objects.requireNonNullElse(build.getSpec().parent(), id))),
                         rejection -> oversizedBuilds.remove(id),
                         error -> oversizedBuilds.remove(id)));
     }

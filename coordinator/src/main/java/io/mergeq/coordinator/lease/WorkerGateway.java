@@ -3,8 +3,10 @@ package io.mergeq.coordinator.lease;
 import io.mergeq.coordinator.routing.Batcher;
 import io.mergeq.coordinator.routing.CommandExecutor;
 import io.mergeq.coordinator.routing.LeaderService;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.loop.EventLoop;
 import io.mergeq.protocol.peer.RenewalResult;
 import io.mergeq.protocol.session.CoordinatorMessage;
@@ -80,9 +82,15 @@ public final class WorkerGateway {
         dispatcher.attachStream(session, stream);
         Runnable requestRenewal =
                 () -> renewals.addItem(new Renewal(stream, heartbeat, dispatcher.getLastBuildId()), 1);
-        if (heartbeat.opening() && dispatcher.getLedger().findSession(session) == null) {
+        WorkerSession stored = dispatcher.getLedger().findSession(session);
+        // The stored labels are the launcher's for a CI job, and empty for a session from before rules version 3.
+        if (stored == null
+                ? heartbeat.opening()
+                : dispatcher.getRulesVersion() >= RulesVersion.V3
+                        && !stored.labels().equals(heartbeat.labels())) {
             executeCommand(
-                    new Command.OpenSession(session, heartbeat.workerName(), heartbeat.slotCount(), leaseMs),
+                    new Command.OpenSession(
+                            session, heartbeat.workerName(), heartbeat.slotCount(), leaseMs, heartbeat.labels()),
                     requestRenewal);
         } else {
             requestRenewal.run();

@@ -10,7 +10,9 @@ import io.mergeq.coordinator.storage.CursorExpiredException;
 import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.SessionId;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,8 @@ final class BuildOwnership {
 
     private final QueueService service;
     private final Cache<BuildId, SessionId> finishedSessions =
+            CacheBuilder.newBuilder().maximumSize(MAX_EVENT_COUNT).build();
+    private final Cache<BuildId, BuildId> parentsByRun =
             CacheBuilder.newBuilder().maximumSize(MAX_EVENT_COUNT).build();
     private long lastSequence;
 
@@ -49,8 +53,10 @@ final class BuildOwnership {
         try {
             Optional<SessionId> running = service.readState(
                             view -> Optional.ofNullable(view.getLedger().findChargedBuild(id))
-                                    .map(build -> build.getSpec().session()))
-                    .join();
+                                    .map(Build::getSpec))
+                    .join()
+                    .map(this::recordParent)
+                    .map(BuildSpec::session);
             Optional<SessionId> session = running.isPresent() ? running : findFinishedSession(id);
             if (session.isEmpty() || !caller.ownsSession(session.get().value())) {
                 return Relation.NONE;
@@ -59,6 +65,18 @@ final class BuildOwnership {
         } catch (CompletionException | CursorExpiredException e) {
             throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
         }
+    }
+
+    /** Returns the build of {@code run}, if that is the run of a job for which {@link #findCallerRelation} found a session. */
+    Optional<BuildId> findParent(BuildId run) {
+        return Optional.ofNullable(parentsByRun.getIfPresent(run));
+    }
+
+    private BuildSpec recordParent(BuildSpec spec) {
+        if (spec.parent() != null) {
+            parentsByRun.put(spec.id(), spec.parent());
+        }
+        return spec;
     }
 
     private synchronized Optional<SessionId> findFinishedSession(BuildId id) throws CursorExpiredException {
@@ -71,6 +89,10 @@ final class BuildOwnership {
             for (LoggedEvent logged : events) {
                 if (logged.event() instanceof QueueEvent.BuildFinished finished) {
                     finishedSessions.put(finished.build().id(), finished.build().session());
+                } else if (logged.event() instanceof QueueEvent.JobUpdated updated) {
+                    finishedSessions.put(
+                            updated.run().spec().id(),
+                            recordParent(updated.run().spec()).session());
                 }
             }
             lastSequence = events.isEmpty() ? endSequence : lastSequence + events.size();

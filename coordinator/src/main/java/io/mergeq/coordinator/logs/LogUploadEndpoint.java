@@ -8,6 +8,7 @@ import io.mergeq.protocol.logs.BuildLogProto;
 import io.mergeq.protocol.logs.LogCompression;
 import io.mergeq.protocol.logs.LogUploadServiceGrpc;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +55,7 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
                 return Status.PERMISSION_DENIED.withDescription("build " + build + " does not belong to this worker");
             } else if (relation == BuildOwnership.Relation.OWNS_RUNNING_BUILD
                     || store.findLog(build).isEmpty()) {
-                store.storeLog(
+                storeContent(
                         build,
                         request.getBuildFailed(),
                         request.getGzipContent().toByteArray());
@@ -67,6 +68,15 @@ final class LogUploadEndpoint extends LogUploadServiceGrpc.LogUploadServiceImplB
             return Status.UNAVAILABLE.withDescription(e.toString());
         } finally {
             permits.release();
+        }
+    }
+
+    /** Verdicts and faults name builds, so a build with jobs gets the log of a job: a failed one, or else the first to end. */
+    private void storeContent(BuildId build, boolean failed, byte[] content) throws IOException {
+        store.storeLog(build, failed, content);
+        Optional<BuildId> parent = ownership.findParent(build);
+        if (parent.isPresent() && (failed || store.findLog(parent.get()).isEmpty())) {
+            store.storeLog(parent.get(), failed, content);
         }
     }
 }

@@ -34,6 +34,7 @@ final class EventLogger {
         }
         return event instanceof QueueEvent.BuildFunded
                         || event instanceof QueueEvent.BuildCancelRequested
+                        || event instanceof QueueEvent.JobUpdated
                         || event instanceof QueueEvent.ChangeAccepted
                 ? Level.DEBUG
                 : Level.INFO;

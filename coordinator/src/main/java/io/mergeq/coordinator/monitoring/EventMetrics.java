@@ -45,7 +45,16 @@ final class EventMetrics {
                     finished.build().kind(),
                     finished.report().result(),
                     1,
-                    logged.timeMs() - finished.build().fundedAtMs());
+                    finished.build().job() == null
+                            ? logged.timeMs() - finished.build().fundedAtMs()
+                            : 0);
+        } else if (logged.event() instanceof QueueEvent.JobUpdated updated
+                && updated.run().result() != null) {
+            countBuilds(
+                    updated.run().spec().kind(),
+                    updated.run().result(),
+                    0,
+                    updated.run().getDurationMs());
         } else if (logged.event() instanceof QueueEvent.ChangeResolved resolved
                 && resolved.outcome().verdict().state() == FinalState.LANDED) {
             landLatency.record(

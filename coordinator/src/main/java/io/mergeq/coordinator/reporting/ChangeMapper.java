@@ -10,6 +10,7 @@ import io.mergeq.api.ChangeDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ChangeSummary;
 import io.mergeq.api.Hold;
+import io.mergeq.api.JobDetail;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.coordinator.storage.FinalChangeSummary;
 import io.mergeq.core.ledger.BuildCompletion;
@@ -17,6 +18,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.JobStatus;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.ChangeSpec;
@@ -160,7 +162,22 @@ public record ChangeMapper(int maxListLength) {
                 convertNullableEnum(build.result(), BuildDetail.Result.class),
                 build.failedTargets(),
                 build.hintedChanges().isEmpty() ? null : formatIds(build.hintedChanges()),
-                convertNullableEnum(build.cancelReason(), BuildDetail.Cancellation.class));
+                convertNullableEnum(build.cancelReason(), BuildDetail.Cancellation.class),
+                build.jobs().isEmpty()
+                        ? null
+                        : build.jobs().stream()
+                                .map(job -> toJobDetail(job, state))
+                                .toList());
+    }
+
+    private static JobDetail toJobDetail(JobStatus job, BuildState buildState) {
+        JobDetail.State state = job.isWaiting() ? JobDetail.State.WAITING : JobDetail.State.RUNNING;
+        if (job.result() != null) {
+            state = convertEnum(job.result(), JobDetail.State.class);
+        } else if (buildState != BuildState.RUNNING) {
+            state = JobDetail.State.CANCELLED;
+        }
+        return new JobDetail(job.name(), state, formatId(job.run()), job.workerName(), job.url());
     }
 
     private static VerdictDetail toVerdictDetail(Verdict verdict) {

@@ -50,7 +50,8 @@ public final class StatisticsReporter {
                         queue.getPendingChanges().stream()
                                 .map(PendingChange::getSpec)
                                 .toList(),
-                        queue.getLedger().getChargedBuilds().stream()
+                        queue.getLedger()
+                                .streamSlotHolders()
                                 .map(Build::getRecord)
                                 .toList()))
                 .join();

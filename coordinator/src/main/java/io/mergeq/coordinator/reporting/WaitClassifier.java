@@ -8,9 +8,13 @@ import io.mergeq.api.Hold;
 import io.mergeq.api.mapping.StatusMapper;
 import io.mergeq.coordinator.BuildRequestLimit;
 import io.mergeq.coordinator.health.ClusterHealth;
+import io.mergeq.coordinator.health.JobWorkerCheck;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.JobLedger;
+import io.mergeq.core.ledger.JobStatus;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.mainline.HoldReason;
@@ -22,6 +26,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds out what a change waits for. It runs on the thread that owns the queue. */
 final class WaitClassifier {
@@ -89,12 +94,15 @@ final class WaitClassifier {
         String suffix = dependencyCount == 0 ? "" : " It has " + dependencies + ".";
         int runningCount = change.getRunningBuilds().size();
         boolean hasStartedBuild = change.getRunningBuilds().stream()
-                .map(build -> getSession(ledger, build))
+                .flatMap(build -> streamSessions(ledger, build))
                 .anyMatch(session -> !session.isUnclaimed());
         boolean hasLiveBuild = change.getRunningBuilds().stream()
-                .map(build -> getSession(ledger, build))
+                .flatMap(build -> streamSessions(ledger, build))
                 .anyMatch(session -> !session.isUnclaimed() && !session.suspected());
         Optional<HealthProblem> capacityProblem = hasLiveBuild ? Optional.empty() : findCapacityProblem(ledger);
+        Optional<String> jobProblem =
+                JobWorkerCheck.findProblem(queue, change.getSpec().targets());
+        List<String> waitingJobs = listWaitingJobs(ledger.getJobs(), change);
         if (VerdictRules.findLandingBuild(change) != null) {
             return new WaitStatus(WaitReason.LANDING, "A build passed. It lands with the next push.");
         } else if (dependencyCount > 0 && VerdictRules.findEligiblePass(change) != null) {
@@ -103,6 +111,11 @@ final class WaitClassifier {
             return new WaitStatus(
                     WaitReason.NO_CAPACITY,
                     "No build can start: " + capacityProblem.get().message());
+        } else if (jobProblem.isPresent() && (runningCount == 0 || !waitingJobs.isEmpty())) {
+            return new WaitStatus(WaitReason.NO_CAPACITY, "No build can pass: " + jobProblem.get() + ".");
+        } else if (!waitingJobs.isEmpty() && (runningCount > 0 || !change.isFailureDeferred())) {
+            return new WaitStatus(
+                    WaitReason.BUDGET, "It waits for a slot for job " + String.join(", ", waitingJobs) + "." + suffix);
         } else if (runningCount > 0 && !hasStartedBuild) {
             long waitMs = clock.millis()
                     - change.getRunningBuilds().iterator().next().getSpec().fundedAtMs();
@@ -157,8 +170,28 @@ final class WaitClassifier {
                 .filter(problem -> ledger.streamActiveSessions().allMatch(WorkerSession::isUnclaimed));
     }
 
-    private static WorkerSession getSession(SlotLedger ledger, Build build) {
-        return Objects.requireNonNull(ledger.findSession(build.getSpec().session()));
+    /** Returns the sessions in whose slots {@code build} or its jobs run. */
+    private static Stream<WorkerSession> streamSessions(SlotLedger ledger, Build build) {
+        Stream<Build> slotHolders = !build.hasJobs()
+                ? Stream.of(build)
+                : build.getRecord().jobs().stream()
+                        .flatMap(job -> Stream.ofNullable(job.run()))
+                        .flatMap(run -> Stream.ofNullable(ledger.findChargedBuild(run)));
+        return slotHolders.map(holder ->
+                Objects.requireNonNull(ledger.findSession(holder.getSpec().session())));
+    }
+
+    /** Names the jobs of the oldest running build that wait for a slot, or without a build those whose workers are busy. */
+    private static List<String> listWaitingJobs(JobLedger jobs, PendingChange change) {
+        return change.getRunningBuilds().isEmpty()
+                ? jobs.selectJobs(change.getSpec().targets()).stream()
+                        .filter(job -> !jobs.hasFreeSlot(job))
+                        .map(RequiredJob::name)
+                        .toList()
+                : change.getRunningBuilds().get(0).getRecord().jobs().stream()
+                        .filter(JobStatus::isWaiting)
+                        .map(JobStatus::name)
+                        .toList();
     }
 
     private boolean hasOnlyOversizedBuilds(SubmissionView submissions, PendingChange change) {

@@ -103,7 +103,8 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
                         heartbeat.slotCount(),
                         /* opening= */ false,
                         heartbeat.sentAtMs(),
-                        heartbeat.knownBuilds());
+                        heartbeat.knownBuilds(),
+                        heartbeat.labels());
             }
             return message;
         }

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.config.Labels;
 import io.mergeq.coordinator.lease.WorkerGateway;
 import io.mergeq.coordinator.lease.WorkerStream;
 import io.mergeq.core.ledger.BuildId;
@@ -43,6 +44,7 @@ final class VirtualWorker implements CoordinatorTransport, ActivityRecorder {
         worker = new Worker(
                 name,
                 slotCount,
+                Labels.DEFAULT,
                 new WorkerEnvironment(
                         cluster.loop,
                         cluster.random,

@@ -90,7 +90,7 @@ class ExplanationRoutesTest {
                 .isEqualTo("It may fail: build b2 failed, but an outage is not ruled out yet.");
 
         server.service.applyCommand(new AttributionCommand.FundCheck(
-                AttributionCheck.Purpose.BASELINE, List.of("x"), new ChangeId("a"), SESSION));
+                AttributionCheck.Purpose.BASELINE, List.of("x"), new ChangeId("a"), SESSION, null));
         server.service.applyCommand(
                 new Command.FinishBuild(new BuildId(++buildCount), SESSION, BuildReport.of(BuildResult.PASSED)));
         assertThat(explainChange("a").warning()).isEqualTo("It will probably fail: build b2 failed.");

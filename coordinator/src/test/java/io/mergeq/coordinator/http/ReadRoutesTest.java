@@ -59,7 +59,7 @@ class ReadRoutesTest {
         server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
         assertThat(server.client.getQueueSummary().runningBuildCount()).isEqualTo(1);
         assertThat(server.client.getClusterStatus().workers())
-                .containsExactly(new ClusterStatus.WorkerStatus("worker", 4, 1, false, false, null));
+                .containsExactly(new ClusterStatus.WorkerStatus("worker", 4, 1, false, false, null, null));
 
         BuildId build = server.service
                 .readState(queue ->

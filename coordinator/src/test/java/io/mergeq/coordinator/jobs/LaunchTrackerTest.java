@@ -2,6 +2,7 @@ package io.mergeq.coordinator.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.config.Labels;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.core.command.Command;
@@ -26,7 +27,7 @@ class LaunchTrackerTest {
     private int freeWorkerSlotCount;
     private Set<SessionId> claimedSessions = Set.of();
     private final LaunchTracker tracker = new LaunchTracker(
-            new LauncherConfig(new LauncherConfig.ShellCommand("true"), 10, 2, START_TIMEOUT),
+            new LauncherConfig(new LauncherConfig.ShellCommand("true"), 10, 2, START_TIMEOUT, List.of(Labels.DEFAULT)),
             (ticket, build) -> {
                 tickets.add(ticket.value());
                 if (failing) {
@@ -57,7 +58,8 @@ class LaunchTrackerTest {
         assertThat(runStep(1, createBuild("a", 1, true)))
                 .containsExactly(new Command.FinishBuild(
                         new BuildId(1), new SessionId("a"), BuildReport.of(BuildResult.CANCELLED)));
-        tracker.launchJobs(new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, 0));
+        tracker.launchJobs(
+                new JobSessions(1, Set.of(), List.of(new SessionId("a")), List.of(), Set.of(), false, 0, List.of()));
         runStep(2, createBuild("a", 2, false));
         assertThat(tickets).containsExactly("a");
     }
@@ -162,7 +164,8 @@ class LaunchTrackerTest {
                 List.of(builds),
                 claimedSessions,
                 hasActiveWorker,
-                freeWorkerSlotCount);
+                freeWorkerSlotCount,
+                List.of());
     }
 
     private long getLimitAt(long timeMs) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.api.ApiJson;
+import io.mergeq.config.Labels;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.config.WorkerCredential;
@@ -51,8 +52,8 @@ class LauncherTest {
         server.start();
         try {
             URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-            Launcher launcher =
-                    Launcher.create(new LauncherConfig.HttpPost(url, post.headers(), post.body(), Optional.empty()));
+            Launcher launcher = Launcher.create(
+                    new LauncherConfig.HttpPost(url, post.headers(), post.body(), Optional.empty()), Labels.DEFAULT);
 
             launcher.launchJob(TICKET, new BuildId(1));
 
@@ -72,7 +73,7 @@ class LauncherTest {
 
     @Test
     void failedCommandReportsItsOutput() {
-        assertThatThrownBy(() -> new CommandLauncher("echo no agent for $MERGEQ_BUILD_ID >&2\nfalse\ntrue")
+        assertThatThrownBy(() -> new CommandLauncher("echo no agent for $MERGEQ_BUILD_ID >&2\nfalse\ntrue", "default")
                         .launchJob(TICKET, new BuildId(7)))
                 .hasMessage("the command exited with status 1: no agent for b7");
     }

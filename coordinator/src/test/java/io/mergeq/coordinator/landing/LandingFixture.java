@@ -2,6 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.config.Labels;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
@@ -90,7 +91,7 @@ final class LandingFixture implements LandingQueue {
         remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, TARGETS));
         workerMirror = openMirror();
         applyCommand(new Command.InitializeQueue(100));
-        applyCommand(new Command.OpenSession(SESSION, "worker", 100));
+        applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
         replaceLeader();
         runLander();
     }
@@ -169,8 +170,8 @@ final class LandingFixture implements LandingQueue {
     }
 
     private void runChargedBuilds() throws IOException {
-        while (!getView().getLedger().getChargedBuilds().isEmpty()) {
-            Build build = getView().getLedger().getChargedBuilds().iterator().next();
+        while (getView().getLedger().countChargedSlots() > 0) {
+            Build build = getView().getLedger().getSessionBuilds(SESSION).get(0);
             boolean running = build.getRecord().state() == BuildState.RUNNING;
             applyCommand(new Command.FinishBuild(
                     build.getId(),

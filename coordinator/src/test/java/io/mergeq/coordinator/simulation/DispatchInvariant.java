@@ -6,6 +6,7 @@ import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import java.util.List;
+import java.util.Objects;
 
 /** P6: a build starts once, on the session that was charged for it, duplicates no running build, and leaks no slot. */
 record DispatchInvariant(Observations observed) implements Invariant {
@@ -22,6 +23,7 @@ record DispatchInvariant(Observations observed) implements Invariant {
                 .filter(other -> other.request.kind() == execution.request.kind()
                         // Checks of the mainline have no path.
                         && other.request.kind() != BuildKind.MAINLINE_CHECK
+                        && Objects.equals(other.request.job(), execution.request.job())
                         && other.getTree().equals(execution.getTree())
                         && !observed.cancelTimesMs.containsKey(other.request.id()))
                 .toList();

@@ -36,7 +36,8 @@ final class GitPayloads {
                 request.landedReferences(),
                 null,
                 List.of(),
-                request.fundedAtMs());
+                request.fundedAtMs(),
+                request.job());
     }
 
     private static Payload unwrapPayload(Payload git) {

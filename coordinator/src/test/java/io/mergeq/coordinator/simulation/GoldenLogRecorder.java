@@ -7,9 +7,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The entry point of {@code tools/record-golden-log}. It prints the logs of simulated clusters, with and without git. */
+/** The entry point of {@code tools/record-golden-log}. It prints the logs of simulated clusters, in every mode. */
 final class GoldenLogRecorder {
     private static final int SEED_COUNT = 40;
+    private static final List<SimulationMode> MODES = List.of(SimulationMode.values());
 
     private GoldenLogRecorder() {}
 
@@ -19,7 +20,7 @@ final class GoldenLogRecorder {
             List<JsonNode> lines = new ArrayList<>(List.of(ApiJson.MAPPER.createObjectNode()));
             Simulation.runSeed(
                     seed,
-                    seed % 2 == 0,
+                    MODES.get(seed % MODES.size()),
                     trace -> {},
                     entry -> lines.add(ApiJson.MAPPER.createObjectNode().put("entry", entry)));
             for (JsonNode line : lines) {

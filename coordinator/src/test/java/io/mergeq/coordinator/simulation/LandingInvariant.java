@@ -45,7 +45,8 @@ final class LandingInvariant implements Invariant {
 
     private void checkLanding(ChangeSpec change, Verdict.Landed landed) {
         verify(landed.mainlineIndex() == observed.mainline.size(), "P2: %s is not at the end of the mainline", landed);
-        Execution execution = observed.executions.get(landed.build());
+        Execution execution =
+                observed.listPasses(landed.build()).stream().findFirst().orElse(null);
         verify(
                 execution != null
                         && execution.result == BuildResult.PASSED

@@ -90,8 +90,12 @@ final class Monitor {
         return logHasher.hash().asLong();
     }
 
-    private void recordEvent(QueueEvent event) {
-        environment.recordTrace("committed " + event);
+    private void recordEvent(QueueEvent committed) {
+        environment.recordTrace("committed " + committed);
+        QueueEvent event = observed.toSlotEvent(committed);
+        if (event == null) {
+            return;
+        }
         checkInvariants(invariant -> invariant.checkCommittedEvent(event));
         observed.recordEvent(event);
         if (event instanceof QueueEvent.BuildFunded) {

@@ -2,6 +2,8 @@ package io.mergeq.coordinator.simulation;
 
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** What has really happened so far. The {@link Monitor} writes it and the invariants read it. */
@@ -49,6 +52,39 @@ final class Observations {
         } else if (event instanceof QueueEvent.BuildFinished finished) {
             chargedBuilds.remove(finished.build().id());
         }
+    }
+
+    /**
+     * Returns {@code event} as the invariants see it, to which each run of a job is a build. The
+     * funding of a build with jobs gives null, because it holds no slot.
+     */
+    QueueEvent toSlotEvent(QueueEvent event) {
+        if (event instanceof QueueEvent.JobUpdated updated) {
+            BuildRecord run = updated.run();
+            return switch (run.state()) {
+                case RUNNING -> new QueueEvent.BuildFunded(run.spec());
+                case CANCELLING -> new QueueEvent.BuildCancelRequested(run.spec(), run.cancelReason());
+                case FINISHED ->
+                    new QueueEvent.BuildFinished(run.spec(), run.completion().report());
+            };
+        } else if (event instanceof QueueEvent.BuildFunded funded
+                && funded.build().job() != null) {
+            fundedBuilds.put(funded.build().id(), funded.build());
+            return null;
+        }
+        return event;
+    }
+
+    /** Returns the build {@code id}, or the build of the run {@code id}. */
+    BuildSpec getBuild(BuildId id) {
+        return fundedBuilds.get(Objects.requireNonNullElse(fundedBuilds.get(id).parent(), id));
+    }
+
+    List<Execution> listPasses(BuildId build) {
+        return executions.values().stream()
+                .filter(execution -> execution.result == BuildResult.PASSED
+                        && getBuild(execution.request.id()).id().equals(build))
+                .toList();
     }
 
     /** Returns whether {@code timeoutMs} have passed since {@code startMs} without a fault. */

@@ -24,7 +24,7 @@ record RefutationInvariant(Observations observed, TransitionConverter sequenceIn
         sequenceIndex.convertTransition(transition);
         for (BuildId id : observed.chargedBuilds) {
             verify(
-                    observed.cancelTimesMs.containsKey(id) || !isRefuted(observed.fundedBuilds.get(id)),
+                    observed.cancelTimesMs.containsKey(id) || !isRefuted(observed.getBuild(id)),
                     "P5: refuted %s is not cancelled",
                     id);
         }

@@ -26,6 +26,9 @@ final class SimulatedCluster {
     /** Null if the queue lands without a repository. */
     final SimulatedRemote remote;
 
+    /** Null if the remote requires no jobs. */
+    SimulatedJobs jobs;
+
     /** Runs when a lander's push arrives at the remote. */
     Runnable pushListener = () -> {};
 
@@ -53,8 +56,14 @@ final class SimulatedCluster {
         coordinators.values().forEach(Host::startProcess);
     }
 
+    void requireJobs() {
+        jobs = new SimulatedJobs(remote, monitor.observed);
+        monitor.addInvariant(jobs);
+    }
+
     WorkerHost addWorker(int slotCount) {
-        WorkerHost worker = new WorkerHost(this, "worker-" + workers.size(), slotCount);
+        List<String> labels = jobs == null ? List.of() : SimulatedJobs.WORKER_LABELS.get(workers.size());
+        WorkerHost worker = new WorkerHost(this, "worker-" + workers.size(), slotCount, labels);
         workers.add(worker);
         worker.startProcess();
         return worker;

@@ -2,6 +2,7 @@ package io.mergeq.coordinator.simulation;
 
 import com.google.common.collect.Iterables;
 import io.mergeq.coordinator.landing.LandingRepository;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
@@ -66,6 +67,19 @@ final class SimulatedRepository implements LandingRepository, IntentRemote {
     @Override
     public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes) {
         return Map.of();
+    }
+
+    @Override
+    public List<RequiredJob> readJobs(String commit) {
+        return cluster.jobs == null ? List.of() : cluster.jobs.readJobs(commit);
+    }
+
+    @Override
+    public int countCommitsBeforeJobEdit(String tip, List<String> commits) {
+        return (int) commits.stream()
+                .map(this::readJobs)
+                .takeWhile(readJobs(tip)::equals)
+                .count();
     }
 
     @Override

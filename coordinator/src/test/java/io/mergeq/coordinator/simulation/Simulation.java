@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.mergeq.api.ApiJson;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.ledger.WorkerSession;
@@ -27,28 +28,32 @@ final class Simulation {
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
 
-    private Simulation(Environment environment, Path directory, boolean usesGit) {
+    private Simulation(Environment environment, Path directory, SimulationMode mode) {
         this.environment = environment;
         this.cluster = new SimulatedCluster(
                 environment,
                 directory,
                 environment.drawElement(List.of(1, 3, 3, 3, 5)),
                 environment.random.nextInt(1, RandomWorkload.MAX_BUDGET),
-                usesGit);
+                mode != SimulationMode.NO_REPOSITORY);
+        if (mode == SimulationMode.JOBS) {
+            cluster.requireJobs();
+        }
         this.client = new SimulatedClient(cluster);
     }
 
     /** Runs {@code seed}, and throws an {@link AssertionError} that names it if an invariant is violated. */
-    static Result runSeed(long seed, boolean usesGit, Consumer<String> traceConsumer) {
-        return runSeed(seed, usesGit, traceConsumer, entry -> {});
+    static Result runSeed(long seed, SimulationMode mode, Consumer<String> traceConsumer) {
+        return runSeed(seed, mode, traceConsumer, entry -> {});
     }
 
     /** Also passes the committed log of a successful run to {@code entryConsumer}. */
-    static Result runSeed(long seed, boolean usesGit, Consumer<String> traceConsumer, Consumer<byte[]> entryConsumer) {
+    static Result runSeed(
+            long seed, SimulationMode mode, Consumer<String> traceConsumer, Consumer<byte[]> entryConsumer) {
         Environment environment = new Environment(seed, traceConsumer);
         try {
             Path directory = Files.createTempDirectory("mergeq-simulation");
-            Simulation simulation = new Simulation(environment, directory, usesGit);
+            Simulation simulation = new Simulation(environment, directory, mode);
             try {
                 Result result = simulation.runPhases();
                 simulation.cluster.consensus.committedEntries.forEach(
@@ -61,7 +66,12 @@ final class Simulation {
         } catch (IOException | RuntimeException e) {
             throw new AssertionError(
                     "seed %d failed at %d ms: %s (reproduce: tools/simulate-faults %s--seed %d)"
-                            .formatted(seed, environment.getNowMs(), e.getMessage(), usesGit ? "--git " : "", seed),
+                            .formatted(
+                                    seed,
+                                    environment.getNowMs(),
+                                    e.getMessage(),
+                                    mode == SimulationMode.NO_REPOSITORY ? "" : "--" + ApiJson.formatEnum(mode) + " ",
+                                    seed),
                     e);
         }
     }
@@ -113,6 +123,7 @@ final class Simulation {
                 && isMainlineRecorded()
                 && queue.getPendingAndHeldChanges().isEmpty()
                 && queue.getLedger().getChargedBuilds().isEmpty()
+                && queue.getLedger().getJobRuns().isEmpty()
                 && queue.getLedger().getSessions().size() == cluster.workers.size()
                 && queue.getLedger().getSessions().stream().noneMatch(WorkerSession::suspected)
                 && cluster.getCoordinators().stream()

@@ -12,15 +12,17 @@ final class SimulationMain {
 
     public static void main(String[] arguments) {
         List<String> options = new ArrayList<>(List.of(arguments));
-        boolean usesGit = options.remove("--git");
+        SimulationMode mode = options.remove("--jobs")
+                ? SimulationMode.JOBS
+                : options.remove("--git") ? SimulationMode.GIT : SimulationMode.NO_REPOSITORY;
         if (!String.join(" ", options).matches("(--(seed|count) \\d{1,9})?")) {
-            System.err.println("usage: tools/simulate-faults [--git] [--count SEED_COUNT | --seed SEED]");
+            System.err.println("usage: tools/simulate-faults [--git | --jobs] [--count SEED_COUNT | --seed SEED]");
             System.exit(2);
         }
         int value = options.isEmpty() ? 10_000 : Integer.parseInt(options.get(1));
         List<Simulation.Result> results = options.contains("--seed")
-                ? List.of(Simulation.runSeed(value, usesGit, System.out::println))
-                : runSeeds(value, usesGit);
+                ? List.of(Simulation.runSeed(value, mode, System.out::println))
+                : runSeeds(value, mode);
         System.out.printf(
                 Locale.ROOT,
                 "%,d seeds passed: %,d events, %,d builds, %,d landed changes, log hash %016x%n",
@@ -32,11 +34,11 @@ final class SimulationMain {
     }
 
     /** Runs seeds 1 to {@code seedCount} on all cores, starting them in ascending order. */
-    static List<Simulation.Result> runSeeds(int seedCount, boolean usesGit) {
+    static List<Simulation.Result> runSeeds(int seedCount, SimulationMode mode) {
         AtomicLong lastSeed = new AtomicLong();
         return IntStream.range(0, seedCount)
                 .parallel()
-                .mapToObj(unused -> Simulation.runSeed(lastSeed.incrementAndGet(), usesGit, line -> {}))
+                .mapToObj(unused -> Simulation.runSeed(lastSeed.incrementAndGet(), mode, line -> {}))
                 .toList();
     }
 }

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
     @Test
     void promisesHoldUnderEveryFault() {
-        List<Simulation.Result> results = SimulationMain.runSeeds(100, /* usesGit= */ false);
+        List<Simulation.Result> results = SimulationMain.runSeeds(100, SimulationMode.NO_REPOSITORY);
 
         assertThat(results.stream().<Object>flatMap(result -> result.coverage().stream()))
                 .containsAll(List.of(FaultInjector.Fault.values()))
@@ -22,7 +22,7 @@ class SimulationTest {
 
     @Test
     void promisesHoldOnTheRemoteUnderEveryFault() {
-        List<Simulation.Result> results = SimulationMain.runSeeds(40, /* usesGit= */ true);
+        List<Simulation.Result> results = SimulationMain.runSeeds(40, SimulationMode.GIT);
 
         assertThat(results.stream().<Object>flatMap(result -> result.coverage().stream()))
                 .containsAll(List.of(SimulatedRemote.Fault.values()));
@@ -30,15 +30,23 @@ class SimulationTest {
                 .isGreaterThan(400);
     }
 
+    @Test
+    void promisesHoldWithRequiredJobsUnderEveryFault() {
+        List<Simulation.Result> results = SimulationMain.runSeeds(40, SimulationMode.JOBS);
+
+        assertThat(results.stream().mapToInt(Simulation.Result::landedCount).sum())
+                .isGreaterThan(400);
+    }
+
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void seedDeterminesTheRun(boolean usesGit) {
+    @EnumSource
+    void seedDeterminesTheRun(SimulationMode mode) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
 
-        assertThat(Simulation.runSeed(7, usesGit, firstTrace::add))
-                .isEqualTo(Simulation.runSeed(7, usesGit, secondTrace::add))
-                .isNotEqualTo(Simulation.runSeed(8, usesGit, line -> {}));
+        assertThat(Simulation.runSeed(7, mode, firstTrace::add))
+                .isEqualTo(Simulation.runSeed(7, mode, secondTrace::add))
+                .isNotEqualTo(Simulation.runSeed(8, mode, line -> {}));
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
     }
 }

@@ -23,17 +23,19 @@ final class WorkerHost implements Host, ActivityRecorder {
     private final Environment environment;
     private final String name;
     private final int slotCount;
+    private final List<String> labels;
     private final Map<BuildId, Execution> executions = new LinkedHashMap<>();
     private SimulatedProcess process;
     private Worker worker;
     private List<SessionId> storedSessions = List.of();
     private int sessionCount;
 
-    WorkerHost(SimulatedCluster cluster, String name, int slotCount) {
+    WorkerHost(SimulatedCluster cluster, String name, int slotCount, List<String> labels) {
         this.cluster = cluster;
         this.environment = cluster.environment;
         this.name = name;
         this.slotCount = slotCount;
+        this.labels = labels;
     }
 
     @Override
@@ -52,6 +54,7 @@ final class WorkerHost implements Host, ActivityRecorder {
         worker = new Worker(
                 name,
                 slotCount,
+                labels,
                 new WorkerEnvironment(
                         process,
                         environment.random,
@@ -75,6 +78,13 @@ final class WorkerHost implements Host, ActivityRecorder {
 
     @Override
     public void recordBuildStart(SessionId session, BuildRequest request, long localDeadlineMs) {
+        verify(
+                request.job() == null
+                        || (!labels.isEmpty()
+                                && labels.containsAll(request.job().labels())),
+                "P2: %s lacks the labels of %s",
+                name,
+                request.job());
         Execution execution = new Execution(session, request, computeDeadlineMs(localDeadlineMs));
         executions.put(request.id(), execution);
         cluster.monitor.recordStart(execution);

@@ -1,19 +1,28 @@
 package io.mergeq.core.attribution;
 
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A build of the mainline alone that helps to attribute failed builds.
  *
  * @param targets sorted and distinct, like those of a {@link ChangeSpec}
  * @param trigger a change whose build called for the check. A simulated executor takes its environment from that change's payload
+ * @param job the only required job that the check runs, or null if it runs all that a build of {@code targets} would
  */
 public record AttributionCheck(
-        BuildId build, Purpose purpose, String workerName, long fundedAtMs, List<String> targets, ChangeId trigger) {
+        BuildId build,
+        Purpose purpose,
+        String workerName,
+        long fundedAtMs,
+        List<String> targets,
+        ChangeId trigger,
+        @Nullable String job) {
     /** The question that a check answers. */
     public enum Purpose {
         /** Whether the targets also fail without the changes whose builds failed. */
@@ -32,11 +41,31 @@ public record AttributionCheck(
         targets = List.copyOf(targets);
     }
 
+    public AttributionCheck(
+            BuildId build,
+            Purpose purpose,
+            String workerName,
+            long fundedAtMs,
+            List<String> targets,
+            ChangeId trigger) {
+        this(build, purpose, workerName, fundedAtMs, targets, trigger, null);
+    }
+
+    /** Returns whether a pass of this check includes one of {@code otherJob}, where null stands for all jobs. */
+    boolean coversJob(@Nullable String otherJob) {
+        return job == null || job.equals(otherJob);
+    }
+
+    /** Narrows this check to the job and worker that decided the result of its finished {@code spec}. */
+    AttributionCheck withWorkerOf(BuildSpec spec) {
+        return new AttributionCheck(build, purpose, spec.workerName(), fundedAtMs, targets, trigger, spec.job());
+    }
+
     public boolean coversTarget(String target) {
         return targets.get(0).equals(ChangeSpec.ALL_TARGETS) || Collections.binarySearch(targets, target) >= 0;
     }
 
     public AttributionCheck withPurpose(Purpose newPurpose) {
-        return new AttributionCheck(build, newPurpose, workerName, fundedAtMs, targets, trigger);
+        return new AttributionCheck(build, newPurpose, workerName, fundedAtMs, targets, trigger, job);
     }
 }

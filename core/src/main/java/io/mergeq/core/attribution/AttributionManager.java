@@ -17,6 +17,8 @@ import io.mergeq.core.ledger.BuildManager;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.JobLedger;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
@@ -27,6 +29,7 @@ import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictManager;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Validates and applies each {@link AttributionCommand}. None reads a change that it does not name or release. */
 @Internal
@@ -48,9 +51,15 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     @Override
     public void visit(AttributionCommand.FundCheck command) throws CommandRejectedException {
         requireCheckable(command.targets(), command.trigger());
+        JobLedger jobLedger = state.ledger.getJobs();
+        RequiredJob onlyJob = jobLedger.findJob(command.job());
+        List<RequiredJob> jobs = onlyJob != null ? List.of(onlyJob) : jobLedger.selectJobs(command.targets());
+        String firstJob = command.job() != null || jobs.isEmpty()
+                ? command.job()
+                : jobs.get(0).name();
         WorkerSession session =
-                requireFreeSlot(command.session(), command.purpose() == AttributionCheck.Purpose.WORKER_TEST);
-        Build build = builds.fundMainlineCheck(command.targets(), session);
+                requireFreeSlot(command.session(), firstJob, command.purpose() == AttributionCheck.Purpose.WORKER_TEST);
+        Build build = builds.fundMainlineCheck(command.targets(), session, jobs);
         attribution.runningChecks.put(
                 build.getId(),
                 new AttributionCheck(
@@ -59,7 +68,8 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
                         session.workerName(),
                         state.timeMs,
                         build.getHead().getSpec().targets(),
-                        command.trigger()));
+                        command.trigger(),
+                        command.job()));
     }
 
     @Override
@@ -71,7 +81,14 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         if (state.ledger.isFundingPaused()) {
             throw new CommandRejectedException(NO_FREE_SLOT, "an outage pauses the builds of change " + change);
         }
-        builds.fundConfirmation(change, requireFreeSlot(command.session(), /* isWorkerTest= */ false));
+        List<RequiredJob> jobs =
+                state.ledger.getJobs().selectJobs(change.getSpec().targets());
+        if (!jobs.isEmpty() && jobs.stream().noneMatch(job -> job.name().equals(command.job()))) {
+            throw new CommandRejectedException(
+                    INVALID_ARGUMENT, "change " + change + " does not require job " + command.job());
+        }
+        builds.fundConfirmation(
+                change, requireFreeSlot(command.session(), command.job(), /* isWorkerTest= */ false), command.job());
     }
 
     @Override
@@ -102,20 +119,22 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         String name = command.workerName();
         requireCheckable(command.targets(), command.trigger());
         if (state.ledger.getSessions().stream()
-                .noneMatch(session -> session.workerName().equals(name))) {
+                .noneMatch(session ->
+                        session.workerName().equals(name) && state.ledger.hasLabels(session, command.job()))) {
             throw new CommandRejectedException(UNKNOWN_WORKER, "worker " + name + " has no open session");
         }
         List<String> targets = TargetSet.of(command.targets()).toList();
-        Fault fault = new Fault(targets, command.trigger(), command.build(), name, state.timeMs, 0);
-        if (attribution.quarantines.putIfAbsent(name, fault) == null) {
-            state.ledger.setWorkerQuarantined(name, true);
-            state.events.add(new AttributionEvent.WorkerQuarantined(name, command.build()));
+        Fault fault = new Fault(targets, command.trigger(), command.build(), name, state.timeMs, 0, command.job());
+        String key = fault.getWorkerKey();
+        if (attribution.quarantines.putIfAbsent(key, fault) == null) {
+            state.ledger.setWorkerQuarantined(key, true);
+            state.events.add(new AttributionEvent.WorkerQuarantined(key, command.build()));
         }
     }
 
     @Override
     public void visit(AttributionCommand.ReinstateWorker command) {
-        reinstateWorker(state, command.workerName());
+        reinstateWorker(state, command.workerKey());
     }
 
     @Override
@@ -145,10 +164,24 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         mainlineHealth.verifyMainline(command.check());
     }
 
-    static void reinstateWorker(QueueState state, String workerName) {
-        if (state.attribution.quarantines.remove(workerName) != null) {
-            state.ledger.setWorkerQuarantined(workerName, false);
-            state.events.add(new AttributionEvent.WorkerReinstated(workerName));
+    /** Forgets what is known about single jobs, after the required jobs have changed. A fault of the mainline stays. */
+    public static void discardJobEvidence(QueueState state) {
+        AttributionState attribution = state.attribution;
+        List.copyOf(attribution.quarantines.keySet()).forEach(key -> reinstateWorker(state, key));
+        attribution.workers.clear();
+        attribution.failedChecks.clear();
+        attribution.passedChecks.clear();
+        Fault fault = attribution.mainlineFault;
+        if (fault != null) {
+            attribution.mainlineFault =
+                    new Fault(fault.targets(), fault.trigger(), fault.build(), fault.workerName(), fault.sinceMs(), 0);
+        }
+    }
+
+    static void reinstateWorker(QueueState state, String workerKey) {
+        if (state.attribution.quarantines.remove(workerKey) != null) {
+            state.ledger.setWorkerQuarantined(workerKey, false);
+            state.events.add(new AttributionEvent.WorkerReinstated(workerKey));
         }
     }
 
@@ -161,13 +194,16 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         }
     }
 
-    private WorkerSession requireFreeSlot(SessionId id, boolean isWorkerTest) throws CommandRejectedException {
+    private WorkerSession requireFreeSlot(SessionId id, @Nullable String job, boolean isWorkerTest)
+            throws CommandRejectedException {
         SlotLedger ledger = state.ledger;
         WorkerSession session = ledger.findSession(id);
         if (session == null
                 || ledger.countUnusedBudget() == 0
                 || ledger.countFreeSlots(session) == 0
-                || !(isWorkerTest ? ledger.acceptsChecks(session) : ledger.acceptsBuilds(session))) {
+                || !(isWorkerTest
+                        ? ledger.acceptsChecks(session) && ledger.hasLabels(session, job)
+                        : ledger.acceptsJob(session, job))) {
             throw new CommandRejectedException(NO_FREE_SLOT, "session " + id + " cannot take a build");
         }
         return session;

@@ -125,8 +125,8 @@ public final class AttributionState implements AttributionView {
     }
 
     @Override
-    public BuildId getLastPassedBuild(String workerName) {
-        return getHealth(workerName).lastPassedBuild();
+    public BuildId getLastPassedBuild(String workerKey) {
+        return getHealth(workerKey).lastPassedBuild();
     }
 
     @Override
@@ -153,6 +153,13 @@ public final class AttributionState implements AttributionView {
 
     public WorkerHealth getHealth(String workerName) {
         return workers.getOrDefault(workerName, WorkerHealth.UNKNOWN);
+    }
+
+    /** Records that {@code build}, or one of its jobs, passed on the worker with {@code workerKey}. */
+    public void recordWorkerPass(String workerKey, BuildId build) {
+        if (build.isAfter(getLastPassedBuild(workerKey))) {
+            workers.put(workerKey, new WorkerHealth(build, FailureStreak.EMPTY));
+        }
     }
 
     public void recordPassTiming(BuildRecord pass) {
@@ -241,7 +248,7 @@ public final class AttributionState implements AttributionView {
         passedChecks.addAll(snapshot.passedChecks());
         passFundingTimesMs.addAll(snapshot.passFundingTimesMs());
         workers.putAll(snapshot.workers());
-        snapshot.quarantines().forEach(fault -> quarantines.put(fault.workerName(), fault));
+        snapshot.quarantines().forEach(fault -> quarantines.put(fault.getWorkerKey(), fault));
         mainlineFault = snapshot.mainlineFault();
         breakage = snapshot.breakage();
         outage = snapshot.outage();

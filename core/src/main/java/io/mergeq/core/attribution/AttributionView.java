@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Read access to what the queue knows about failures that no change caused. */
 public interface AttributionView {
-    /** Returns the faults of the quarantined workers by name. Such a worker runs only checks of the mainline. */
+    /** Returns the faults of the quarantined workers by {@link Fault#getWorkerKey}. Such a worker runs only checks of the mainline. */
     Map<String, Fault> getQuarantines();
 
     @Nullable
@@ -40,7 +40,7 @@ public interface AttributionView {
     boolean hasBreakageOn(List<String> targets);
 
     /** Returns the most recently funded build that passed on a connected worker, or {@link BuildId#UNKNOWN}. */
-    BuildId getLastPassedBuild(String workerName);
+    BuildId getLastPassedBuild(String workerKey);
 
     /** Returns about when the most recently funded of the passed builds was funded, or {@link Long#MIN_VALUE}. */
     long getLastPassFundedAtMs();

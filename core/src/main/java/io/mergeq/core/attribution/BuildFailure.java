@@ -7,7 +7,9 @@ import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A build whose command failed or did not complete. Its change, its worker, the farm or the mainline may be the cause.
@@ -61,13 +63,28 @@ public record BuildFailure(Build build, List<String> namedTargets) {
         return build.getSpec().workerName();
     }
 
+    /** Returns the required job that failed, if the build has jobs. */
+    public @Nullable String getJob() {
+        return build.getSpec().job();
+    }
+
+    public String getWorkerKey() {
+        return build.getSpec().getWorkerKey();
+    }
+
+    boolean hasSameJob(BuildFailure other) {
+        return Objects.equals(getJob(), other.getJob());
+    }
+
     /** Returns the targets among which the cause lies. */
     public List<String> getTargets() {
         return namedTargets.isEmpty() ? build.getHead().getSpec().targets() : namedTargets;
     }
 
     public boolean isCoveredBy(AttributionCheck check) {
-        return check.build().isAfter(getId()) && getTargets().stream().allMatch(check::coversTarget);
+        return check.build().isAfter(getId())
+                && Objects.equals(getJob(), check.job())
+                && getTargets().stream().allMatch(check::coversTarget);
     }
 
     /** Returns the number of failures of {@code change} that were discarded and are still retained. */

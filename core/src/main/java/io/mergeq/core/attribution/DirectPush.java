@@ -16,6 +16,8 @@ public record DirectPush(List<String> targets, BuildId firstBuild, long nextSequ
     }
 
     public boolean isIncludedIn(AttributionCheck check) {
-        return !firstBuild.isAfter(check.build()) && targets.stream().allMatch(check::coversTarget);
+        return !firstBuild.isAfter(check.build())
+                && check.job() == null
+                && targets.stream().allMatch(check::coversTarget);
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.core.QueueState;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictManager;
 import java.util.Deque;
@@ -49,8 +50,11 @@ public final class EvidenceRecorder implements Attributor {
     public void recordSessionClosed(String workerName) {
         if (state.ledger.getSessions().stream()
                 .noneMatch(session -> session.workerName().equals(workerName))) {
-            AttributionManager.reinstateWorker(state, workerName);
-            attribution.workers.remove(workerName);
+            forgetWorker(workerName);
+            state.ledger
+                    .getJobs()
+                    .getRequiredJobs()
+                    .forEach(job -> forgetWorker(WorkerSession.createWorkerKey(workerName, job.name())));
         }
     }
 
@@ -80,13 +84,15 @@ public final class EvidenceRecorder implements Attributor {
         verdicts.evaluateScheduledChanges();
     }
 
+    private void forgetWorker(String workerKey) {
+        AttributionManager.reinstateWorker(state, workerKey);
+        attribution.workers.remove(workerKey);
+    }
+
     private void recordPass(Build pass) {
         attribution.recordPassTiming(pass.getRecord());
         pass.getHead().deferredFailure = null;
-        String workerName = pass.getSpec().workerName();
-        if (pass.getId().isAfter(attribution.getLastPassedBuild(workerName))) {
-            attribution.workers.put(workerName, new WorkerHealth(pass.getId(), FailureStreak.EMPTY));
-        }
+        attribution.recordWorkerPass(pass.getSpec().getWorkerKey(), pass.getId());
     }
 
     private void recordFailedCheck(Build build, AttributionCheck check) {
@@ -94,7 +100,9 @@ public final class EvidenceRecorder implements Attributor {
                 .filter(check::coversTarget)
                 .toList();
         FailedCheck failure = new FailedCheck(
-                check, TargetSet.of(namedTargets).toList(), build.getSpec().mainlineCommit());
+                check.withWorkerOf(build.getSpec()),
+                TargetSet.of(namedTargets).toList(),
+                build.getSpec().mainlineCommit());
         if (attribution.passedChecks.stream().noneMatch(failure::isSupersededBy)) {
             appendBounded(attribution.failedChecks, failure);
         }

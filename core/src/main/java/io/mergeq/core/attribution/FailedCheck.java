@@ -24,6 +24,7 @@ public record FailedCheck(
 
     boolean isSupersededBy(AttributionCheck passedCheck) {
         return passedCheck.build().isAfter(check.build())
+                && passedCheck.coversJob(check.job())
                 && getTargets().stream().allMatch(passedCheck::coversTarget);
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.Verdict;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A busy queue cannot afford the third build, for which all dependents would wait. If builds from just before and just
  * after the failure have passed, the farm was working, and the second failure may precede the check or be a dependent's.
+ *
+ * <p>With required jobs, both failures and the check are of one job, and only the workers of that job count.
  */
 public final class FailureConfirmation {
     /** With this many failures, two of them need not name a common target. */
@@ -40,6 +43,9 @@ public final class FailureConfirmation {
 
     /** A failure, and a later check of its targets. */
     private record Baseline(BuildFailure failure, AttributionCheck check) {}
+
+    /** The workers on which another failure of {@code job} would confirm the verdict. */
+    public record ConfirmingWorkers(@Nullable String job, Predicate<String> workerNames) {}
 
     @Internal
     public FailureConfirmation(QueueState state, PendingChange change) {
@@ -66,12 +72,20 @@ public final class FailureConfirmation {
     }
 
     /** Returns the workers that may run a confirming build, or null if the verdict waits for no such build now. */
-    public @Nullable Predicate<String> findConfirmingWorkers() {
+    public @Nullable ConfirmingWorkers findConfirmingWorkers() {
         List<Baseline> baselines = listBaselines(state.attribution.listUsableChecks());
         if (baselines.isEmpty() || baselines.stream().anyMatch(this::isAwaitingResult) || isConfirmed()) {
             return null;
         }
-        return workerName -> baselines.stream().anyMatch(baseline -> isTrustedWorker(workerName, baseline));
+        BuildFailure latest = failures.get(failures.size() - 1);
+        if (baselines.stream().noneMatch(baseline -> baseline.failure.hasSameJob(latest))) {
+            return null;
+        }
+        return new ConfirmingWorkers(
+                latest.getJob(),
+                workerName -> baselines.stream()
+                        .anyMatch(baseline ->
+                                baseline.failure.hasSameJob(latest) && isTrustedWorker(workerName, baseline)));
     }
 
     /** Returns the failures of {@code change} that no dependency explains. */
@@ -125,8 +139,8 @@ public final class FailureConfirmation {
                 && !isOutlivedByRetry(first)
                 && streamFailuresWithChange()
                         .anyMatch(second -> !second.equals(first)
-                                && (!second.getWorkerName().equals(first.getWorkerName())
-                                        || isOnlyWorker(first.getWorkerName()))
+                                && second.hasSameJob(first)
+                                && (!second.getWorkerName().equals(first.getWorkerName()) || isOnlyWorker(first))
                                 && isTrustedWorker(second.getWorkerName(), baseline)
                                 && ((first.namedTargets().isEmpty()
                                                 || second.namedTargets().isEmpty())
@@ -164,6 +178,7 @@ public final class FailureConfirmation {
 
         return failures.stream()
                 .filter(failure -> followsCheck(failure.build(), baseline)
+                        && failure.hasSameJob(baseline.failure)
                         && (failure.hasSameSymptom(baseline.failure)
                                 || failures.size() >= FAILURES_WITHOUT_COMMON_SYMPTOM));
     }
@@ -187,17 +202,20 @@ public final class FailureConfirmation {
             return true;
         }
         if (workerName.equals(baseline.failure.getWorkerName())) {
-            return isOnlyWorker(workerName) && hasPassedSince(workerName, baseline);
+            return isOnlyWorker(baseline.failure) && hasPassedSince(workerName, baseline);
         }
         // Workers that run one build each can never show a pass.
-        return hasPassedSince(workerName, baseline) || !state.ledger.hasActiveWorker(checkWorkerName::equals);
+        return hasPassedSince(workerName, baseline)
+                || !state.ledger.hasActiveWorker(baseline.failure.getJob(), checkWorkerName::equals);
     }
 
-    private boolean isOnlyWorker(String workerName) {
-        return !state.ledger.hasActiveWorker(name -> !name.equals(workerName));
+    private boolean isOnlyWorker(BuildFailure failure) {
+        return !state.ledger.hasActiveWorker(failure.getJob(), name -> !name.equals(failure.getWorkerName()));
     }
 
     private boolean hasPassedSince(String workerName, Baseline baseline) {
-        return state.attribution.getHealth(workerName).lastPassedBuild().isAfter(baseline.failure.getId());
+        return state.attribution
+                .getLastPassedBuild(WorkerSession.createWorkerKey(workerName, baseline.failure.getJob()))
+                .isAfter(baseline.failure.getId());
     }
 }

@@ -12,6 +12,7 @@ import io.mergeq.core.queue.HoldManager;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,14 +102,29 @@ final class MainlineHealthManager {
     private Fault extendFault(@Nullable Fault previous, FailedCheck failure) {
         AttributionCheck check = failure.check();
         if (previous == null) {
-            return new Fault(failure.getTargets(), check.trigger(), check.build(), check.workerName(), state.timeMs, 0);
+            return new Fault(
+                    failure.getTargets(),
+                    check.trigger(),
+                    check.build(),
+                    check.workerName(),
+                    state.timeMs,
+                    0,
+                    check.job());
         }
         boolean isLatest = check.build().isAfter(previous.build());
+        boolean isSameJob = Objects.equals(check.job(), previous.job());
         TargetSet targets = TargetSet.of(failure.getTargets());
         targets.addAll(previous.targets().stream()
-                .filter(target -> !isLatest || !check.coversTarget(target))
+                .filter(target -> !isLatest || !isSameJob || !check.coversTarget(target))
                 .toList());
         BuildId build = isLatest ? check.build() : previous.build();
-        return new Fault(targets.toList(), check.trigger(), build, check.workerName(), previous.sinceMs(), 0);
+        return new Fault(
+                targets.toList(),
+                check.trigger(),
+                build,
+                check.workerName(),
+                previous.sinceMs(),
+                0,
+                isSameJob ? check.job() : null);
     }
 }

@@ -29,17 +29,35 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
         return RulesVersion.V3;
     }
 
-    /** Charges a slot of {@code session} for a build of the mainline alone. {@link Command.PreemptBuild} stops it. */
-    record FundCheck(AttributionCheck.Purpose purpose, List<String> targets, ChangeId trigger, SessionId session)
+    /**
+     * Charges a slot of {@code session} for a build of the mainline alone. {@link Command.PreemptBuild} stops it.
+     *
+     * @param job see {@link AttributionCheck#job}. If null, {@code session} runs the first of the jobs
+     */
+    record FundCheck(
+            AttributionCheck.Purpose purpose,
+            List<String> targets,
+            ChangeId trigger,
+            SessionId session,
+            @Nullable String job)
             implements AttributionCommand {
+        public FundCheck(AttributionCheck.Purpose purpose, List<String> targets, ChangeId trigger, SessionId session) {
+            this(purpose, targets, trigger, session, null);
+        }
+
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
         }
     }
 
-    /** Charges a slot of {@code session} for a build that repeats the deferred failure of {@code change}, unless one runs. */
-    record FundConfirmation(ChangeId change, SessionId session) implements AttributionCommand {
+    /**
+     * Charges a slot of {@code session} for a build that repeats the deferred failure of {@code change}, unless one runs.
+     *
+     * @param job the required job that {@code session} runs. The other jobs start once it has passed
+     */
+    record FundConfirmation(
+            ChangeId change, SessionId session, @Nullable String job) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
@@ -63,8 +81,12 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
     }
 
     /** Gives a connected worker only checks that test it. The fields are those of its {@link Fault}. */
-    record QuarantineWorker(String workerName, BuildId build, List<String> targets, ChangeId trigger)
-            implements AttributionCommand {
+    record QuarantineWorker(
+            String workerName,
+            BuildId build,
+            List<String> targets,
+            ChangeId trigger,
+            @Nullable String job) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
             visitor.visit(this);
@@ -72,7 +94,7 @@ public sealed interface AttributionCommand extends Command.FailureCommand {
     }
 
     /** Ends a quarantine. It has no effect on another worker. */
-    record ReinstateWorker(String workerName) implements AttributionCommand {
+    record ReinstateWorker(String workerKey) implements AttributionCommand {
         @Override
         public <X extends Exception> void accept(AttributionCommandVisitor<X> visitor) throws X {
             visitor.visit(this);

@@ -135,7 +135,7 @@ public sealed interface Command {
         }
     }
 
-    /** Requests that a running build stop. Its slot stays charged until {@link FinishBuild}. */
+    /** Requests that a running build stop. Its slot stays charged until {@link FinishBuild}. A job's run starts again. */
     record PreemptBuild(BuildId build) implements Command {
         @Override
         public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
@@ -200,8 +200,13 @@ public sealed interface Command {
         }
     }
 
-    /** Opens a worker session. It has no effect on a session that is open, and is rejected for a recently closed one. */
-    record OpenSession(SessionId session, String workerName, int slotCount, long leaseMs) implements Command {
+    /** Opens a worker session. On an open one it only replaces the labels. It is rejected for a recently closed one. */
+    record OpenSession(SessionId session, String workerName, int slotCount, long leaseMs, List<String> labels)
+            implements Command {
+        public OpenSession(SessionId session, String workerName, int slotCount, long leaseMs) {
+            this(session, workerName, slotCount, leaseMs, List.of());
+        }
+
         /** Opens the session of an in-process worker, which needs no lease. */
         public OpenSession(SessionId session, String workerName, int slotCount) {
             this(session, workerName, slotCount, 0);

@@ -2,10 +2,12 @@ package io.mergeq.core.command;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader reports about the git remote. Each names the state that it expects, so a late one is rejected. */
@@ -80,6 +82,19 @@ public sealed interface MainlineCommand extends Command.RepositoryCommand {
         @Override
         public int getMinRulesVersion() {
             return RulesVersion.V2;
+        }
+    }
+
+    /** Records the jobs that {@code mainlineCommit} requires. A change whose jobs differ from before is built again. */
+    record RequireJobs(String mainlineCommit, List<RequiredJob> jobs) implements MainlineCommand {
+        @Override
+        public <X extends Exception> void accept(MainlineCommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V3;
         }
     }
 

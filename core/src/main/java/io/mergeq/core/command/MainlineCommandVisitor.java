@@ -17,4 +17,6 @@ public interface MainlineCommandVisitor<X extends Exception> {
     void visit(MainlineCommand.SetRemoteError command) throws X;
 
     void visit(MainlineCommand.RecheckMainline command) throws X;
+
+    void visit(MainlineCommand.RequireJobs command) throws X;
 }

@@ -2,9 +2,11 @@ package io.mergeq.core.event;
 
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
@@ -74,8 +76,24 @@ public sealed interface QueueEvent {
         }
     }
 
-    /** The build's slot is released. */
+    /** The build has its result. Its slot is released, unless the runs of its jobs hold its slots. */
     record BuildFinished(BuildSpec build, BuildReport report) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
+    /** The builds that are funded from now on consist of these jobs. */
+    record JobsRequired(List<RequiredJob> jobs) implements QueueEvent {
+        @Override
+        public void accept(QueueEventVisitor visitor) {
+            visitor.visit(this);
+        }
+    }
+
+    /** The run of a required job took a slot, was asked to stop, or released its slot, as its state says. */
+    record JobUpdated(BuildRecord run) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

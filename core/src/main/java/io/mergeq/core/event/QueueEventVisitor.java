@@ -16,6 +16,10 @@ public interface QueueEventVisitor {
 
     void visit(QueueEvent.BuildFinished event);
 
+    void visit(QueueEvent.JobsRequired event);
+
+    void visit(QueueEvent.JobUpdated event);
+
     void visit(QueueEvent.SessionOpened event);
 
     void visit(QueueEvent.SessionSuspicionChanged event);

@@ -1,6 +1,7 @@
 package io.mergeq.core.ledger;
 
 import io.mergeq.core.Internal;
+import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.SequenceSet;
 import java.util.List;
@@ -30,6 +31,12 @@ public final class Build {
         this(head, SequenceSet.EMPTY, SequenceSet.EMPTY, record);
     }
 
+    /** Creates the run of a required job. Its head is a placeholder, because a run can outlast its build and change. */
+    @Internal
+    public static Build createJobRun(BuildRecord record) {
+        return new Build(PendingChange.createMainlineHead(List.of(ChangeSpec.ALL_TARGETS)), record);
+    }
+
     public BuildId getId() {
         return record.spec().id();
     }
@@ -48,6 +55,16 @@ public final class Build {
 
     public BuildRecord getRecord() {
         return record;
+    }
+
+    /** Returns whether this is the run of one required job of another build. */
+    public boolean isJobRun() {
+        return record.spec().parent() != null;
+    }
+
+    /** Returns whether the runs of required jobs hold this build's slots. */
+    public boolean hasJobs() {
+        return !record.jobs().isEmpty();
     }
 
     /** Returns whether the build's tree holds {@code dependency}, an unresolved dependency of the head. */
@@ -112,7 +129,12 @@ public final class Build {
 
     void recordCancelRequest(CancelReason reason) {
         record = new BuildRecord(
-                record.spec(), reason, record.completion(), record.contradictedTargets(), record.jobUrl());
+                record.spec(),
+                reason,
+                record.completion(),
+                record.contradictedTargets(),
+                record.jobUrl(),
+                record.jobs());
     }
 
     /** Records the CI job of {@code session}, which holds this build. */
@@ -123,13 +145,42 @@ public final class Build {
                     record.cancelReason(),
                     record.completion(),
                     record.contradictedTargets(),
-                    session.claim().url());
+                    session.claim().url(),
+                    record.jobs());
         }
+    }
+
+    void recordJobStatus(JobStatus status) {
+        List<JobStatus> jobs = record.jobs().stream()
+                .map(job -> job.name().equals(status.name()) ? status : job)
+                .toList();
+        record = new BuildRecord(
+                record.spec(),
+                record.cancelReason(),
+                record.completion(),
+                record.contradictedTargets(),
+                record.jobUrl(),
+                jobs);
+    }
+
+    void recordDecidingRun(BuildRecord run) {
+        record = new BuildRecord(
+                record.spec().withWorkerOf(run.spec()),
+                record.cancelReason(),
+                record.completion(),
+                record.contradictedTargets(),
+                run.jobUrl(),
+                record.jobs());
     }
 
     void recordCompletion(BuildCompletion completion) {
         record = new BuildRecord(
-                record.spec(), record.cancelReason(), completion, record.contradictedTargets(), record.jobUrl());
+                record.spec(),
+                record.cancelReason(),
+                completion,
+                record.contradictedTargets(),
+                record.jobUrl(),
+                record.jobs());
     }
 
     void recordContradiction(List<String> targets) {
@@ -139,6 +190,11 @@ public final class Build {
         TreeSet<String> union = new TreeSet<>(record.contradictedTargets());
         union.addAll(targets);
         record = new BuildRecord(
-                record.spec(), record.cancelReason(), record.completion(), List.copyOf(union), record.jobUrl());
+                record.spec(),
+                record.cancelReason(),
+                record.completion(),
+                List.copyOf(union),
+                record.jobUrl(),
+                record.jobs());
     }
 }

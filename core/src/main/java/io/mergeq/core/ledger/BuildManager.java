@@ -18,16 +18,20 @@ import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Funds, cancels and finishes builds. */
 @Internal
 public final class BuildManager {
     private final QueueState state;
+    private final JobManager runs;
 
     public BuildManager(QueueState state) {
         this.state = state;
+        this.runs = new JobManager(state);
     }
 
     public void fundBuild(Command.FundBuild command) throws CommandRejectedException {
@@ -40,23 +44,57 @@ public final class BuildManager {
         }
         requirePlannedChange(head);
         BuildPath path = BuildPath.resolveCommand(state, head, command);
-        chargeBuild(head, path, state.ledger.chooseSession(getAvoidedWorkers(head, findSamePathBuilds(head, path))));
+        Set<String> avoidedWorkers = getAvoidedWorkers(head, findSamePathBuilds(head, path));
+        JobLedger jobLedger = state.ledger.getJobs();
+        List<RequiredJob> jobs = jobLedger.selectJobs(head.getSpec().targets());
+        if (jobs.isEmpty()) {
+            chargeBuild(head, path, state.ledger.chooseSession(avoidedWorkers), null, jobs);
+        } else if (JobLedger.admitsBuild(jobs, jobLedger::hasFreeSlot, jobLedger::isBlocked)) {
+            RequiredJob first =
+                    jobs.stream().filter(jobLedger::hasFreeSlot).findFirst().orElseThrow();
+            chargeBuild(
+                    head,
+                    path,
+                    Objects.requireNonNull(jobLedger.chooseSession(first, avoidedWorkers)),
+                    first.name(),
+                    jobs);
+        } else {
+            throw new CommandRejectedException(NO_FREE_SLOT, "no free slot for a required job of " + head);
+        }
     }
 
-    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. */
-    public void fundConfirmation(PendingChange head, WorkerSession session) {
+    /** Funds a build that repeats a matching failure of {@code head}, unless one runs. {@code session} runs {@code job}. */
+    public void fundConfirmation(PendingChange head, WorkerSession session, @Nullable String job) {
         BuildPath path = BuildPath.createConfirmation(head);
         if (head.runningBuilds.stream().noneMatch(path::matchesBuild)) {
-            chargeBuild(head, path, session);
+            List<RequiredJob> jobs =
+                    state.ledger.getJobs().selectJobs(head.getSpec().targets());
+            runs.deferWaitingJobs(chargeBuild(head, path, session, job, jobs));
         }
     }
 
     public Build fundMainlineCheck(List<String> targets, WorkerSession session) {
-        return chargeBuild(PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, session);
+        return fundMainlineCheck(targets, session, List.of());
+    }
+
+    /** Funds a check that consists of {@code jobs}, the first of which runs on {@code session}. */
+    public Build fundMainlineCheck(List<String> targets, WorkerSession session, List<RequiredJob> jobs) {
+        String firstJob = jobs.isEmpty() ? null : jobs.get(0).name();
+        return chargeBuild(
+                PendingChange.createMainlineHead(targets), BuildPath.MAINLINE_CHECK, session, firstJob, jobs);
+    }
+
+    /** Must end each transition, so that a waiting job gets a free slot before any new build. */
+    public void startWaitingJobs() {
+        runs.startWaitingJobs(build -> getAvoidedWorkers(build.getHead(), List.of()));
     }
 
     public void preemptBuild(BuildId id) throws CommandRejectedException {
         Build build = requireChargedBuild(id);
+        if (build.isJobRun()) {
+            runs.repeatRun(build);
+            return;
+        }
         boolean isCheck = build.getKind() == BuildKind.MAINLINE_CHECK;
         if (isCheck && state.rulesVersion < RulesVersion.V3) {
             throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
@@ -95,7 +133,12 @@ public final class BuildManager {
         finishedBuilds.forEach(head::addBuild);
     }
 
-    private Build chargeBuild(PendingChange head, BuildPath path, WorkerSession session) {
+    private Build chargeBuild(
+            PendingChange head,
+            BuildPath path,
+            WorkerSession session,
+            @Nullable String firstJob,
+            List<RequiredJob> jobs) {
 
         BuildSpec spec = new BuildSpec(
                 new BuildId(state.nextBuildId++),
@@ -108,18 +151,25 @@ public final class BuildManager {
                 session.id(),
                 session.workerName(),
                 state.timeMs,
-                state.mainline.commit);
+                state.mainline.commit,
+                firstJob,
+                null);
+        List<JobStatus> statuses =
+                jobs.stream().map(job -> JobStatus.createWaiting(job.name())).toList();
         Build build = new Build(
                 head,
                 state.graph.findSequences(spec.assumesLanded()),
                 state.graph.findSequences(spec.assumesNotLanded()),
-                new BuildRecord(spec, null, null, List.of()));
+                new BuildRecord(spec, null, null, List.of(), null, statuses));
         head.addBuild(build);
         state.graph.omissions.addBuild(build);
         state.ledger.chargeSlot(build);
         boolean listsTargets = path.kind() == BuildKind.MAINLINE_CHECK && state.rulesVersion >= RulesVersion.V2;
         state.events.add(
                 new QueueEvent.BuildFunded(spec, listsTargets ? head.getSpec().targets() : List.of()));
+        if (firstJob != null) {
+            runs.startRun(build, firstJob, session);
+        }
         return build;
     }
 
@@ -138,30 +188,54 @@ public final class BuildManager {
         return build;
     }
 
-    /** Makes {@code build} cancelling if it is running. */
+    /** Makes {@code build} cancelling if it is running. For the run of a job, it cancels the whole build. */
     public void requestCancel(Build build, CancelReason reason) {
-        if (build.getRecord().state() == BuildState.RUNNING) {
-            build.getHead().removeBuild(build);
-            build.recordCancelRequest(reason);
-            state.ledger.recordCancelRequest(build);
-            build.getHead().addBuild(build);
-            state.events.add(new QueueEvent.BuildCancelRequested(build.getSpec(), reason));
+        if (build.getRecord().state() != BuildState.RUNNING) {
+            return;
         }
+        if (build.isJobRun()) {
+            requestCancel(Objects.requireNonNull(runs.findAwaitingBuild(build)), reason);
+            return;
+        }
+        build.getHead().removeBuild(build);
+        build.recordCancelRequest(reason);
+        state.ledger.recordCancelRequest(build);
+        build.getHead().addBuild(build);
+        state.events.add(new QueueEvent.BuildCancelRequested(build.getSpec(), reason));
+        runs.cancelRuns(build, reason);
+        if (build.hasJobs() && !build.getRecord().awaitsJob()) {
+            // Its remaining jobs were waiting, so no worker will report.
+            finishBuild(build, BuildReport.of(BuildResult.CANCELLED), /* mayBeCausedByBuild= */ false);
+            state.attribution.runningChecks.remove(build.getId());
+        }
+    }
+
+    /** Lets the jobs that run on {@code session} and match {@code filter} wait for another slot. */
+    void repeatRuns(SessionId session, Predicate<Build> filter) {
+        state.ledger.getSessionBuilds(session).stream()
+                .filter(Build::isJobRun)
+                .filter(filter)
+                .forEach(runs::repeatRun);
     }
 
     /**
      * Releases the slot of {@code build}. A build that was cancelled without a request is recorded as lost.
      *
      * @param mayBeCausedByBuild false if the worker shut down, or was already silent at funding
+     * @return {@code build}, or for the run of a job its build if that has finished with it, or null
      */
-    void finishBuild(Build build, BuildReport workerReport, boolean mayBeCausedByBuild) {
+    @Nullable
+    Build finishBuild(Build build, BuildReport workerReport, boolean mayBeCausedByBuild) {
         boolean cancelledWithoutRequest = workerReport.result() == BuildResult.CANCELLED
                 && build.getRecord().state() == BuildState.RUNNING;
         BuildReport report = cancelledWithoutRequest
                 ? new BuildReport(BuildResult.LOST, List.of(), workerReport.message())
                 : workerReport;
-        if (build.getRecord().cancelReason() == CancelReason.INVALIDATED
-                && report.result().isConclusive()) {
+        boolean lacksJob = report.result() == BuildResult.PASSED
+                && build.getRecord().jobs().stream().anyMatch(job -> job.result() != BuildResult.PASSED);
+        if (lacksJob
+                || (build.getRecord().cancelReason() == CancelReason.INVALIDATED
+                        && report.result().isConclusive())) {
             report = BuildReport.of(BuildResult.CANCELLED);
         }
         // A worker gives a build up for causes outside the change, such as a remote that is down.
@@ -171,11 +245,19 @@ public final class BuildManager {
         if (report.result().isConclusive()) {
             state.lastConclusiveResultAtMs = state.timeMs;
         }
+        BuildCompletion completion = new BuildCompletion(report, state.timeMs, attributable);
+        if (build.isJobRun()) {
+            build.recordCompletion(completion);
+            state.ledger.releaseSlot(build);
+            Build decided = runs.recordResult(build);
+            return decided == null ? null : finishBuild(decided, workerReport, mayBeCausedByBuild);
+        }
         build.getHead().removeBuild(build);
-        build.recordCompletion(new BuildCompletion(report, state.timeMs, attributable));
+        build.recordCompletion(completion);
         build.getHead().addBuild(build);
         state.ledger.releaseSlot(build);
         state.events.add(new QueueEvent.BuildFinished(build.getSpec(), report));
+        return build;
     }
 
     /** Marks the builds of {@code head} that assumed the opposite outcome of {@code dependency}, and cancels them. */

@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param contradictedTargets the head's targets that are affected by a dependency whose outcome differs from what the
  *     build assumed, sorted. Here a probe assumes that no dependency it omits lands.
  * @param jobUrl the page of the CI job that runs the build, if any
+ * @param jobs the required jobs of the build, or empty if it runs one command in a slot of its own
  */
 public record BuildRecord(
         BuildSpec spec,
         @Nullable CancelReason cancelReason,
         @Nullable BuildCompletion completion,
         List<String> contradictedTargets,
-        @Nullable String jobUrl) {
+        @Nullable String jobUrl,
+        List<JobStatus> jobs) {
     public BuildRecord {
         contradictedTargets = List.copyOf(contradictedTargets);
+        jobs = List.copyOf(jobs);
     }
 
     public BuildRecord(
@@ -28,7 +31,7 @@ public record BuildRecord(
             @Nullable CancelReason cancelReason,
             @Nullable BuildCompletion completion,
             List<String> contradictedTargets) {
-        this(spec, cancelReason, completion, contradictedTargets, null);
+        this(spec, cancelReason, completion, contradictedTargets, null, List.of());
     }
 
     public BuildState state() {
@@ -41,6 +44,11 @@ public record BuildRecord(
     /** Returns the result, or null while the build holds its slot. */
     public @Nullable BuildResult result() {
         return completion == null ? null : completion.report().result();
+    }
+
+    /** Returns whether a job runs, or will start. */
+    boolean awaitsJob() {
+        return jobs.stream().anyMatch(job -> job.isRunning() || (job.isWaiting() && cancelReason == null));
     }
 
     public List<String> failedTargets() {

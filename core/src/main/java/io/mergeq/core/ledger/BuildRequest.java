@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param landedReferences the {@link Payload#references} of {@code changes} that were on the mainline at funding
  * @param mainlineCommit the mainline's tip at funding, or null without a repository
  * @param landedReferrers the changes on the mainline at funding whose {@link Payload#references} name one of {@code changes}
+ * @param job the job whose command to run, or null for the worker's own
  */
 public record BuildRequest(
         BuildId id,
@@ -26,7 +27,8 @@ public record BuildRequest(
         Set<ChangeId> landedReferences,
         @Nullable String mainlineCommit,
         List<TreeChange> landedReferrers,
-        long fundedAtMs) {
+        long fundedAtMs,
+        @Nullable RequiredJob job) {
     /** One change in a build's tree. */
     public record TreeChange(ChangeId id, Payload payload) {}
 
@@ -46,7 +48,7 @@ public record BuildRequest(
             List<TreeChange> changes,
             Set<ChangeId> landedReferences,
             @Nullable String mainlineCommit) {
-        this(id, kind, ordinal, targets, changes, landedReferences, mainlineCommit, List.of(), 0);
+        this(id, kind, ordinal, targets, changes, landedReferences, mainlineCommit, List.of(), 0, null);
     }
 
     /** Creates a request of a queue without a repository. */
@@ -77,6 +79,7 @@ public record BuildRequest(
                 landedReferences,
                 mainlineCommit,
                 landedReferrers,
-                fundedAtMs);
+                fundedAtMs,
+                job);
     }
 }

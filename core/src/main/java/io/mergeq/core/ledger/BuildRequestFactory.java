@@ -28,7 +28,9 @@ public final class BuildRequestFactory {
         this.state = state;
     }
 
-    public BuildRequest createRequest(Build build) {
+    public BuildRequest createRequest(Build slotHolder) {
+        BuildId parent = slotHolder.getSpec().parent();
+        Build build = parent == null ? slotHolder : Objects.requireNonNull(state.ledger.findChargedBuild(parent));
         BuildSpec spec = build.getSpec();
         List<BuildRequest.TreeChange> changes = listTreeChanges(spec);
         Set<ChangeId> landedReferences = changes.stream()
@@ -36,7 +38,7 @@ public final class BuildRequestFactory {
                 .filter(id -> wasLandedAtFunding(id, spec))
                 .collect(Collectors.toSet());
         return new BuildRequest(
-                spec.id(),
+                slotHolder.getId(),
                 spec.kind(),
                 spec.ordinal(),
                 build.getHead().getSpec().targets(),
@@ -44,7 +46,8 @@ public final class BuildRequestFactory {
                 landedReferences,
                 spec.mainlineCommit(),
                 listLandedReferrers(changes, spec),
-                spec.fundedAtMs());
+                spec.fundedAtMs(),
+                state.ledger.getJobs().findJob(slotHolder.getSpec().job()));
     }
 
     /** Puts the prioritized dependencies first and the head last. The other changes are in order of sequence. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param assumesNotLanded the other unresolved dependencies, in queue order; empty for a probe
  * @param mainlineLength the number of changes that had landed at funding
  * @param mainlineCommit the mainline's tip at funding, or null without a repository
+ * @param job the {@link RequiredJob} that {@code session} runs. A build with jobs has the job, session and worker of its first
+ *     run, and once it has finished, those of the run that decided its result
+ * @param parent the build to which this run of a job belongs
  */
 public record BuildSpec(
         BuildId id,
@@ -25,7 +28,9 @@ public record BuildSpec(
         SessionId session,
         String workerName,
         long fundedAtMs,
-        @Nullable String mainlineCommit) {
+        @Nullable String mainlineCommit,
+        @Nullable String job,
+        @Nullable BuildId parent) {
 
     /** Creates a build of a queue without a repository. */
     public BuildSpec(
@@ -50,6 +55,48 @@ public record BuildSpec(
                 session,
                 workerName,
                 fundedAtMs,
+                null,
+                null,
                 null);
+    }
+
+    /** See {@link WorkerSession#createWorkerKey}. */
+    public String getWorkerKey() {
+        return WorkerSession.createWorkerKey(workerName, job);
+    }
+
+    BuildSpec createRun(BuildId runId, String runJob, WorkerSession runSession, long nowMs) {
+        ChangeList none = new ChangeList.Ids(List.of());
+        return new BuildSpec(
+                runId,
+                head,
+                kind,
+                ordinal,
+                none,
+                none,
+                mainlineLength,
+                runSession.id(),
+                runSession.workerName(),
+                nowMs,
+                mainlineCommit,
+                runJob,
+                id);
+    }
+
+    BuildSpec withWorkerOf(BuildSpec run) {
+        return new BuildSpec(
+                id,
+                head,
+                kind,
+                ordinal,
+                assumesLanded,
+                assumesNotLanded,
+                mainlineLength,
+                run.session,
+                run.workerName,
+                fundedAtMs,
+                mainlineCommit,
+                run.job,
+                parent);
     }
 }

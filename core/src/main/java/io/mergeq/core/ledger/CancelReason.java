@@ -11,5 +11,7 @@ public enum CancelReason {
     /** Its worker session is silent. */
     SESSION_SUSPECTED,
     /** The mainline changed under it, its head was held, or its failure has a known other cause. Its result does not count, even if it had finished. */
-    INVALIDATED
+    INVALIDATED,
+    /** It is the run of a job, and another job of its build failed or was lost. */
+    OTHER_JOB_FAILED
 }

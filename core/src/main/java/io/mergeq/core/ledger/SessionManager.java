@@ -43,11 +43,26 @@ public final class SessionManager {
         if (state.closedSessions.contains(command.session())) {
             throw new CommandRejectedException(UNKNOWN_SESSION, "session " + command.session() + " is closed");
         }
-        if (state.ledger.findSession(command.session()) == null) {
+        // A replica of an earlier release does not decode labels.
+        List<String> labels = state.rulesVersion >= RulesVersion.V3 ? command.labels() : List.of();
+        WorkerSession current = state.ledger.findSession(command.session());
+        if (current == null) {
             WorkerSession session = new WorkerSession(
-                    command.session(), command.workerName(), command.slotCount(), command.leaseMs(), false);
+                    command.session(),
+                    command.workerName(),
+                    command.slotCount(),
+                    command.leaseMs(),
+                    false,
+                    null,
+                    labels);
             state.ledger.putSession(session);
             state.events.add(new QueueEvent.SessionOpened(session));
+        } else if (!current.labels().equals(labels)) {
+            WorkerSession updated = current.withLabels(labels);
+            state.ledger.putSession(updated);
+            builds.repeatRuns(
+                    updated.id(),
+                    run -> !state.ledger.hasLabels(updated, run.getSpec().job()));
         }
     }
 
@@ -83,7 +98,13 @@ public final class SessionManager {
             return;
         }
         WorkerSession updated = new WorkerSession(
-                id, current.workerName(), current.slotCount(), current.leaseMs(), suspected, current.claim());
+                id,
+                current.workerName(),
+                current.slotCount(),
+                current.leaseMs(),
+                suspected,
+                current.claim(),
+                current.labels());
         state.ledger.putSession(updated);
         state.events.add(new QueueEvent.SessionSuspicionChanged(updated));
         if (suspected) {
@@ -103,9 +124,10 @@ public final class SessionManager {
         long silentSinceMs = Objects.requireNonNullElse(command.silentSinceMs(), Long.MAX_VALUE);
         BuildReport report = new BuildReport(
                 BuildResult.LOST, List.of(), "the session of worker " + session.workerName() + " ended");
+        // A worker that shuts down costs a build only its own jobs.
+        builds.repeatRuns(id, run -> run.getSpec().fundedAtMs() > silentSinceMs);
         for (Build build : state.ledger.getSessionBuilds(id)) {
-            finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs);
-            attributor.get().recordResult(build, /* isWorkerError= */ false);
+            finishBuild(build, report, build.getSpec().fundedAtMs() <= silentSinceMs, /* isWorkerError= */ false);
         }
         state.ledger.removeSession(id);
         attributor.get().recordSessionClosed(session.workerName());
@@ -114,7 +136,7 @@ public final class SessionManager {
 
     public void applyReport(Command.FinishBuild command) throws CommandRejectedException {
         Build build = builds.requireChargedBuild(command.build());
-        if (!build.getSpec().session().equals(command.session())) {
+        if (build.hasJobs() || !build.getSpec().session().equals(command.session())) {
             throw new CommandRejectedException(
                     UNKNOWN_BUILD, "build " + command.build() + " does not belong to session " + command.session());
         }
@@ -122,13 +144,18 @@ public final class SessionManager {
         BuildReport report = state.rulesVersion >= RulesVersion.V3
                 ? command.report()
                 : command.report().withHints(List.of());
-        finishBuild(build, report, command.report().result() != BuildResult.CANCELLED);
-        attributor.get().recordResult(build, command.report().result() == BuildResult.LOST);
+        if (build.isJobRun() && report.equals(BuildReport.WORKER_SHUTDOWN)) {
+            builds.repeatRuns(command.session(), build::equals);
+        }
+        finishBuild(build, report, report.result() != BuildResult.CANCELLED, report.result() == BuildResult.LOST);
     }
 
-    private void finishBuild(Build build, BuildReport report, boolean mayBeCausedByBuild) {
-        builds.finishBuild(build, report, mayBeCausedByBuild);
-        verdicts.scheduleEvaluation(build.getHead());
+    private void finishBuild(Build slotHolder, BuildReport report, boolean mayBeCausedByBuild, boolean isWorkerError) {
+        Build build = builds.finishBuild(slotHolder, report, mayBeCausedByBuild);
+        if (build != null) {
+            verdicts.scheduleEvaluation(build.getHead());
+            attributor.get().recordResult(build, isWorkerError);
+        }
     }
 
     private WorkerSession requireSession(SessionId id) throws CommandRejectedException {

@@ -3,11 +3,9 @@ package io.mergeq.core.ledger;
 import io.mergeq.core.Internal;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -23,19 +21,19 @@ import org.jspecify.annotations.Nullable;
  * suspected and is not drained. A quarantined worker gets only checks of the mainline. Only the state machine mutates the ledger.
  */
 public final class SlotLedger {
-    private static final Comparator<SessionSlots> MOST_FREE_FIRST = Comparator.<SessionSlots>comparingInt(
-                    slots -> -slots.getFreeCount())
-            .thenComparing(slots -> slots.session.id().value());
 
     private final Map<BuildId, Build> chargedBuilds = new LinkedHashMap<>();
+    private final Map<BuildId, Build> jobRuns = new LinkedHashMap<>();
+    private final JobLedger jobs = new JobLedger(this);
     private final Map<SessionId, SessionSlots> sessions = new LinkedHashMap<>();
-    private final NavigableSet<SessionSlots> availableSessions = new TreeSet<>(MOST_FREE_FIRST);
+    private final NavigableSet<SessionSlots> availableSessions = new TreeSet<>(SessionSlots.MOST_FREE_FIRST);
     private final NavigableSet<String> drainedWorkers = new TreeSet<>();
     private final Map<BuildKind, Integer> runningCountsByKind = new EnumMap<>(BuildKind.class);
     private final Map<BuildKind, Integer> cancellingCountsByKind = new EnumMap<>(BuildKind.class);
     private final Set<String> quarantinedWorkers = new HashSet<>();
     private boolean fundingPaused;
     private long availableSlotCount;
+    private int chargedSlotCount;
     private int budget;
 
     @Internal
@@ -48,7 +46,7 @@ public final class SlotLedger {
 
     /** Returns the bound on charged slots, which exceeds {@link #getBudget} while a lowered budget drains. */
     public int getEffectiveBudget() {
-        return Math.max(budget, chargedBuilds.size());
+        return Math.max(budget, chargedSlotCount);
     }
 
     /** Returns the number of builds that can be funded now, given the budget and the workers. */
@@ -63,15 +61,34 @@ public final class SlotLedger {
 
     /** Returns the number of slots that the budget still allows, whether or not a worker has them. */
     public int countUnusedBudget() {
-        return sessions.containsKey(SessionId.PREVIOUS_EPOCH) ? 0 : getEffectiveBudget() - chargedBuilds.size();
+        return sessions.containsKey(SessionId.PREVIOUS_EPOCH) ? 0 : getEffectiveBudget() - chargedSlotCount;
     }
 
-    /** Returns the running and cancelling builds in funding order. */
+    /** Returns the number of slots in use. A build with required jobs uses one for each of its runs. */
+    public int countChargedSlots() {
+        return chargedSlotCount;
+    }
+
+    /** Returns what uses the slots: the builds without jobs, and the runs of jobs. */
+    public Stream<Build> streamSlotHolders() {
+        return sessions.values().stream().flatMap(slots -> slots.builds.stream());
+    }
+
+    public JobLedger getJobs() {
+        return jobs;
+    }
+
+    /** Returns the running and cancelling runs of required jobs, which can outlast their builds. */
+    public Collection<Build> getJobRuns() {
+        return Collections.unmodifiableCollection(jobRuns.values());
+    }
+
+    /** Returns the running and cancelling builds in funding order, without {@link #getJobRuns}. */
     public Collection<Build> getChargedBuilds() {
         return Collections.unmodifiableCollection(chargedBuilds.values());
     }
 
-    /** Returns the number of charged builds of {@code kind} that are in {@code state}, in constant time. */
+    /** Returns the number of slots in use by builds and runs of {@code kind} in {@code state}, in constant time. */
     public int countBuilds(BuildKind kind, BuildState state) {
         return switch (state) {
             case RUNNING -> runningCountsByKind.getOrDefault(kind, 0);
@@ -84,11 +101,13 @@ public final class SlotLedger {
         return runningCountsByKind.values().stream().mapToInt(Integer::intValue).sum();
     }
 
+    /** Returns an unfinished build or run. */
     public @Nullable Build findChargedBuild(BuildId id) {
-        return chargedBuilds.get(id);
+        Build build = chargedBuilds.get(id);
+        return build != null ? build : jobRuns.get(id);
     }
 
-    /** Returns the running and cancelling builds of one session in funding order. */
+    /** Returns the builds and runs that hold the slots of one session, in funding order. */
     public List<Build> getSessionBuilds(SessionId id) {
         SessionSlots slots = sessions.get(id);
         return slots == null ? List.of() : List.copyOf(slots.builds);
@@ -117,6 +136,22 @@ public final class SlotLedger {
         return acceptsChecks(session) && !quarantinedWorkers.contains(session.workerName());
     }
 
+    /** Like {@link #acceptsBuilds}, for the required job {@code job}, or with null for the worker's own command. */
+    public boolean acceptsJob(WorkerSession session, @Nullable String job) {
+        return acceptsChecks(session)
+                && hasLabels(session, job)
+                && !quarantinedWorkers.contains(WorkerSession.createWorkerKey(session.workerName(), job));
+    }
+
+    /** Returns whether {@code session} has the labels that {@code job} needs. */
+    public boolean hasLabels(WorkerSession session, @Nullable String job) {
+        if (job == null) {
+            return true;
+        }
+        RequiredJob requiredJob = jobs.findJob(job);
+        return requiredJob != null && requiredJob.acceptsWorker(session.labels());
+    }
+
     /** Like {@link #acceptsBuilds}, also for a quarantined worker. */
     public boolean acceptsChecks(WorkerSession session) {
         return !session.suspected() && !drainedWorkers.contains(session.workerName());
@@ -124,7 +159,13 @@ public final class SlotLedger {
 
     /** Returns whether a session that {@linkplain #acceptsBuilds accepts builds} has one of {@code workerNames}. */
     public boolean hasActiveWorker(Predicate<String> workerNames) {
-        return streamActiveSessions().map(WorkerSession::workerName).anyMatch(workerNames);
+        return hasActiveWorker(null, workerNames);
+    }
+
+    /** Returns whether a session that {@linkplain #acceptsJob accepts} {@code job} has one of {@code workerNames}. */
+    public boolean hasActiveWorker(@Nullable String job, Predicate<String> workerNames) {
+        return sessions.values().stream()
+                .anyMatch(slots -> acceptsJob(slots.session, job) && workerNames.test(slots.session.workerName()));
     }
 
     @Internal
@@ -154,8 +195,8 @@ public final class SlotLedger {
     }
 
     @Internal
-    public void setWorkerQuarantined(String workerName, boolean quarantined) {
-        updateWorkerSet(quarantinedWorkers, workerName, quarantined);
+    public void setWorkerQuarantined(String workerKey, boolean quarantined) {
+        updateWorkerSet(quarantinedWorkers, workerKey, quarantined);
     }
 
     private void updateWorkerSet(Set<String> workerNames, String workerName, boolean isMember) {
@@ -186,14 +227,15 @@ public final class SlotLedger {
      * Returns null while those workers are busy, or {@code filter} rejects their sessions.
      */
     public @Nullable WorkerSession findPreferredSession(
-            List<Predicate<String>> preferredWorkers, Predicate<WorkerSession> filter) {
+            @Nullable String job, List<Predicate<String>> preferredWorkers, Predicate<WorkerSession> filter) {
         Predicate<String> workerNames = preferredWorkers.stream()
-                .filter(this::hasActiveWorker)
+                .filter(names -> hasActiveWorker(job, names))
                 .findFirst()
                 .orElse(name -> true);
         return availableSessions.stream()
                 .map(slots -> slots.session)
-                .filter(session -> workerNames.test(session.workerName()) && filter.test(session))
+                .filter(session ->
+                        workerNames.test(session.workerName()) && acceptsJob(session, job) && filter.test(session))
                 .findFirst()
                 .orElse(null);
     }
@@ -212,7 +254,12 @@ public final class SlotLedger {
 
     @Internal
     public void chargeSlot(Build build) {
-        chargedBuilds.put(build.getId(), build);
+        (build.isJobRun() ? jobRuns : chargedBuilds).put(build.getId(), build);
+        if (build.hasJobs()) {
+            jobs.updateBuild(build);
+            return;
+        }
+        chargedSlotCount++;
         getCountsByKind(build).merge(build.getKind(), 1, Integer::sum);
         SessionSlots slots = getSessionSlots(build);
         build.recordJob(slots.session);
@@ -221,13 +268,22 @@ public final class SlotLedger {
 
     /** Counts {@code build}, which was running, as cancelling. */
     void recordCancelRequest(Build build) {
+        if (build.hasJobs()) {
+            jobs.updateBuild(build);
+            return;
+        }
         runningCountsByKind.merge(build.getKind(), -1, Integer::sum);
         cancellingCountsByKind.merge(build.getKind(), 1, Integer::sum);
     }
 
     void releaseSlot(Build build) {
+        (build.isJobRun() ? jobRuns : chargedBuilds).remove(build.getId());
+        if (build.hasJobs()) {
+            jobs.updateBuild(build);
+            return;
+        }
+        chargedSlotCount--;
         getCountsByKind(build).merge(build.getKind(), -1, Integer::sum);
-        chargedBuilds.remove(build.getId());
         SessionSlots slots = getSessionSlots(build);
         updateSession(slots, () -> slots.builds.remove(build));
     }
@@ -249,6 +305,7 @@ public final class SlotLedger {
     private void removeFromAvailable(SessionSlots slots) {
         if (availableSessions.remove(slots)) {
             availableSlotCount -= slots.getFreeCount();
+            jobs.removeAvailableSession(slots);
         }
     }
 
@@ -256,19 +313,7 @@ public final class SlotLedger {
         if (slots.getFreeCount() > 0 && acceptsBuilds(slots.session)) {
             availableSessions.add(slots);
             availableSlotCount += slots.getFreeCount();
-        }
-    }
-
-    private static final class SessionSlots {
-        private final Set<Build> builds = new LinkedHashSet<>();
-        private WorkerSession session;
-
-        SessionSlots(WorkerSession session) {
-            this.session = session;
-        }
-
-        int getFreeCount() {
-            return session.slotCount() - builds.size();
+            jobs.addAvailableSession(slots);
         }
     }
 }

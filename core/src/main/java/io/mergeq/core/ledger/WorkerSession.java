@@ -1,5 +1,6 @@
 package io.mergeq.core.ledger;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaseMs the duration of each of its leases, whichever coordinator grants or expires them
  * @param suspected whether the leader found it silent; a suspected session gets no builds
  * @param claim the CI job that has claimed the session, if any
+ * @param labels decide which {@link RequiredJob}s the session gets. Stored from rules version 3 on
  */
 public record WorkerSession(
         SessionId id,
@@ -15,9 +17,14 @@ public record WorkerSession(
         int slotCount,
         long leaseMs,
         boolean suspected,
-        @Nullable JobClaim claim) {
+        @Nullable JobClaim claim,
+        List<String> labels) {
+    public WorkerSession {
+        labels = List.copyOf(labels);
+    }
+
     public WorkerSession(SessionId id, String workerName, int slotCount, long leaseMs, boolean suspected) {
-        this(id, workerName, slotCount, leaseMs, suspected, null);
+        this(id, workerName, slotCount, leaseMs, suspected, null, List.of());
     }
 
     /** Returns whether the session waits for a CI job. It has no worker yet, so it needs no lease. */
@@ -26,6 +33,15 @@ public record WorkerSession(
     }
 
     public WorkerSession withClaim(JobClaim newClaim) {
-        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, newClaim);
+        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, newClaim, labels);
+    }
+
+    WorkerSession withLabels(List<String> newLabels) {
+        return new WorkerSession(id, workerName, slotCount, leaseMs, suspected, claim, newLabels);
+    }
+
+    /** Returns the key of a worker's health and quarantine, which are separate for each required job. */
+    public static String createWorkerKey(String workerName, @Nullable String job) {
+        return job == null ? workerName : workerName + "/" + job;
     }
 }

@@ -5,6 +5,7 @@ import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.attribution.AttributionState;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -88,13 +89,14 @@ final class CheckScheduler {
 
     /** Funds the confirming build of {@code change} if it needs one, and returns false if it waits for a worker. */
     boolean fundConfirmation(PendingChange change) {
-        Predicate<String> workers = state.getFailureConfirmation(change).findConfirmingWorkers();
+        FailureConfirmation.ConfirmingWorkers workers =
+                state.getFailureConfirmation(change).findConfirmingWorkers();
         if (workers == null) {
             return true;
         }
-        WorkerSession session = findFreeSession(List.of(workers));
+        WorkerSession session = findFreeSession(List.of(workers.workerNames()));
         if (session != null) {
-            builds.fundConfirmation(change, session);
+            builds.fundConfirmation(change, session, null);
         }
         return session != null;
     }
@@ -220,7 +222,7 @@ final class CheckScheduler {
     }
 
     private @Nullable WorkerSession findFreeSession(List<Predicate<String>> preferredWorkers) {
-        return state.ledger.findPreferredSession(preferredWorkers, session -> true);
+        return state.ledger.findPreferredSession(null, preferredWorkers, session -> true);
     }
 
     private @Nullable WorkerSession findQuarantinedSession(String workerName) {

@@ -99,6 +99,12 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
     }
 
     @Override
+    public void visit(MainlineCommand.RequireJobs requirement) throws CommandRejectedException {
+        requireIdleMainline(requirement.mainlineCommit());
+        RequiredJobsUpdate.replaceJobs(state, builds, requirement.jobs());
+    }
+
+    @Override
     public void visit(MainlineCommand.SetRemoteError error) throws CommandRejectedException {
         mainline.remoteError = error.message();
     }

@@ -15,5 +15,7 @@ public enum FailureReason {
     /** The remote rejected its commit. */
     PUSH_REJECTED,
     /** It makes the target graph invalid. Only rules version 3 and later have this reason. */
-    INVALID_TARGET_GRAPH
+    INVALID_TARGET_GRAPH,
+    /** The change makes the file of required jobs invalid. */
+    INVALID_JOB_FILE
 }

@@ -244,8 +244,9 @@ public final class VerdictManager {
             return null;
         }
         BuildId build = failure.build().getId();
-        String message =
-                "build " + build + " failed" + (failure.target() == null ? "" : " on target " + failure.target());
+        String job = failure.build().getSpec().job();
+        String message = (job == null ? "" : "job " + job + " of ") + "build " + build + " failed"
+                + (failure.target() == null ? "" : " on target " + failure.target());
         BuildCompletion completion =
                 Objects.requireNonNull(failure.build().getRecord().completion());
         if (state.mainline.getMode() == QueueMode.GIT

@@ -27,6 +27,7 @@ public final class AdaptivePlanner implements Planner {
     private final QueueEventDispatcher dispatcher;
     private long roundTimeMs;
     private boolean prepared = true;
+    private boolean isSlotAwaited;
 
     public AdaptivePlanner(QueueView queue, List<ChangeOutcome> recentOutcomes, PlannerParameters parameters) {
         this.tracker = new QueueTracker(queue, recentOutcomes, parameters);
@@ -46,10 +47,15 @@ public final class AdaptivePlanner implements Planner {
     }
 
     @Override
+    public void setSlotAwaited(boolean isSlotAwaited) {
+        this.isSlotAwaited = isSlotAwaited;
+    }
+
+    @Override
     public List<Command> planRound(long nowMs) {
         continuePreparation(nowMs, MAX_WORK_PER_ROUND);
         // Outdated values may be good enough to fill a free slot, but not to stop a running build.
-        return tracker.getEvaluator().proposeCommands(/* mayPreempt= */ prepared);
+        return tracker.getEvaluator().proposeCommands(/* mayPreempt= */ prepared, isSlotAwaited);
     }
 
     @Override

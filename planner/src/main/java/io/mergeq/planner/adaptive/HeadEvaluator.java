@@ -2,6 +2,7 @@ package io.mergeq.planner.adaptive;
 
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.inference.ChangeBelief;
 import io.mergeq.planner.inference.OutcomeModel;
 import java.util.ArrayList;
@@ -177,11 +178,12 @@ final class HeadEvaluator {
         return head != null;
     }
 
-    List<Command> proposeCommands(boolean mayPreempt) {
+    List<Command> proposeCommands(boolean mayPreempt, boolean isSlotAwaited) {
         // Verdicts go in a round of their own, because they change which paths exist.
         List<Command> commands = verdicts.proposeCommands(nowMs);
         if (commands.isEmpty()) {
             SlotLedger ledger = context.queue().getLedger();
+            allocator.updateAdmission(JobAdmission.readQueue(context.queue(), isSlotAwaited), graph.getHeads());
             commands = allocator.fundBuilds(ledger, this::evaluateHead, proposedHeads::add);
             if (mayPreempt) {
                 int soonFreeCount = ledger.getFreeSlotCount() - commands.size() + cancellingCount.getAsInt();

@@ -3,9 +3,11 @@ package io.mergeq.planner.adaptive;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.PlannerParameters;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,6 +31,7 @@ final class ValueAllocator {
     /** Keyed by negated value, so that the least valuable running build is first. */
     private final CandidateHeap<HeadEntry> runningBuilds = new CandidateHeap<>();
 
+    private JobAdmission admission = new JobAdmission(List.of(), List.of(), List.of());
     private double meanLogPrice;
 
     ValueAllocator(PlannerParameters parameters) {
@@ -45,8 +48,20 @@ final class ValueAllocator {
             removeHead(head);
             return;
         }
-        candidates.setPriority(head.fundingEntry, stream.getBestValue());
+        candidates.setPriority(head.fundingEntry, admission.admitsChange(head.change) ? stream.getBestValue() : 0);
         runningBuilds.setPriority(head.preemptionEntry, -stream.getWorstValue());
+    }
+
+    /** Must precede each round. */
+    void updateAdmission(JobAdmission current, Collection<Head> heads) {
+        if (!admission.equals(current)) {
+            admission = current;
+            for (Head head : heads) {
+                if (head.candidates != null) {
+                    updateHead(head, head.candidates);
+                }
+            }
+        }
     }
 
     void removeHead(Head head) {
@@ -59,7 +74,7 @@ final class ValueAllocator {
         List<Command> commands = new ArrayList<>();
         int freeCount = ledger.getFreeSlotCount();
         int capacity = getCapacity(ledger);
-        for (; freeCount > 0; freeCount--) {
+        for (; freeCount > 0 && commands.size() < admission.getMaxBuildCount(); freeCount--) {
             Head head = findBestAbove(candidates, getPrice(freeCount, capacity), evaluator);
             if (head == null) {
                 break;
@@ -109,7 +124,7 @@ final class ValueAllocator {
     }
 
     static int getCapacity(SlotLedger ledger) {
-        return Math.max(1, ledger.getFreeSlotCount() + ledger.getChargedBuilds().size());
+        return Math.max(1, ledger.getFreeSlotCount() + ledger.countChargedSlots());
     }
 
     /** Returns the first head of {@code heap} if its up-to-date priority exceeds {@code threshold}. */

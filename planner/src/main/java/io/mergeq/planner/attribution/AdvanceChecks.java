@@ -6,6 +6,7 @@ import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
@@ -13,9 +14,14 @@ import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.Verdict;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +90,7 @@ final class AdvanceChecks implements Monitor {
         long buildDurationMs = queue.getAttribution().getMeanPassDurationMs();
         SlotLedger ledger = queue.getLedger();
         int limit = Math.max(
-                Math.min(MAX_BUSY_CHECKS, ledger.getChargedBuilds().size() / BUILDS_PER_CHECK),
+                Math.min(MAX_BUSY_CHECKS, ledger.countChargedSlots() / BUILDS_PER_CHECK),
                 Math.min(MAX_IDLE_CHECKS, ledger.getFreeSlotCount() / FREE_SLOTS_PER_CHECK));
         if (uncoveredHeads.size() * failureRate < MIN_EXPECTED_FAILURES
                 || buildDurationMs == 0
@@ -96,19 +102,28 @@ final class AdvanceChecks implements Monitor {
                 || areMostBuildsWaiting(ledger)) {
             return;
         }
-        TargetSet targets = new TargetSet();
-        uncoveredHeads.forEach(head -> targets.addAll(head.getSpec().targets()));
+        Map<Optional<String>, TargetSet> targetsByJob = new LinkedHashMap<>();
+        for (PendingChange head : uncoveredHeads) {
+            List<String> targets = head.getSpec().targets();
+            List<RequiredJob> jobs = ledger.getJobs().selectJobs(targets);
+            Stream<Optional<String>> names =
+                    jobs.isEmpty() ? Stream.of(Optional.empty()) : jobs.stream().map(job -> Optional.of(job.name()));
+            names.forEach(name -> targetsByJob
+                    .computeIfAbsent(name, unused -> new TargetSet())
+                    .addAll(targets));
+        }
         ChangeId trigger = uncoveredHeads.iterator().next().getId();
-        checks.fundCheck(round, Purpose.PERIODIC, targets.toList(), trigger, Set.of());
+        targetsByJob.forEach((job, targets) ->
+                checks.fundCheck(round, Purpose.PERIODIC, targets.toList(), trigger, job.orElse(null), Set.of()));
     }
 
     /** While most builds wait for CI jobs, the slots that work are too few for checks in advance. */
     private static boolean areMostBuildsWaiting(SlotLedger ledger) {
-        long waitingCount = ledger.getChargedBuilds().stream()
+        long waitingCount = ledger.streamSlotHolders()
                 .filter(build -> Objects.requireNonNull(
                                 ledger.findSession(build.getSpec().session()))
                         .isUnclaimed())
                 .count();
-        return 2 * waitingCount > ledger.getChargedBuilds().size();
+        return 2 * waitingCount > ledger.countChargedSlots();
     }
 }

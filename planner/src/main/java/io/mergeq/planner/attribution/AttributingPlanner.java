@@ -45,6 +45,7 @@ public final class AttributingPlanner implements Planner {
             return commands;
         }
         exclusiveRoundCount = 0;
+        policy.setSlotAwaited(attribution.isSlotAwaited());
         List<Command> policyCommands = policy.planRound(nowMs);
         return commands.isEmpty()
                 ? policyCommands

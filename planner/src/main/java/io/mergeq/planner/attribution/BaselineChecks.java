@@ -14,7 +14,9 @@ import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -69,7 +71,8 @@ final class BaselineChecks implements Monitor {
     @Override
     public void observeEvent(QueueEvent event) {
         mayNeedCheck |= event instanceof AttributionEvent.FailureDeferred
-                || event instanceof AttributionEvent.FailuresDiscarded;
+                || event instanceof AttributionEvent.FailuresDiscarded
+                || event instanceof QueueEvent.JobsRequired;
         mayPreempt |= event instanceof QueueEvent.ChangeResolved;
     }
 
@@ -97,15 +100,19 @@ final class BaselineChecks implements Monitor {
                 .toList();
         // An earlier command of this round may end the fault that exempts a failure, and that has no event.
         mayNeedCheck = !unchecked.isEmpty() || !round.commands.isEmpty();
-        if (!unchecked.isEmpty()) {
+        Map<Optional<String>, List<BuildFailure>> failuresByJob = unchecked.stream()
+                .collect(Collectors.groupingBy(
+                        failure -> Optional.ofNullable(failure.getJob()), LinkedHashMap::new, Collectors.toList()));
+        for (List<BuildFailure> jobFailures : failuresByJob.values()) {
             TargetSet targets = new TargetSet();
-            unchecked.forEach(failure -> targets.addAll(failure.getTargets()));
+            jobFailures.forEach(failure -> targets.addAll(failure.getTargets()));
             checks.fundCheck(
                     round,
                     Purpose.BASELINE,
                     targets.toList(),
-                    unchecked.get(0).build().getSpec().head(),
-                    unchecked.stream().map(BuildFailure::getWorkerName).collect(Collectors.toSet()));
+                    jobFailures.get(0).build().getSpec().head(),
+                    jobFailures.get(0).getJob(),
+                    jobFailures.stream().map(BuildFailure::getWorkerName).collect(Collectors.toSet()));
         }
     }
 

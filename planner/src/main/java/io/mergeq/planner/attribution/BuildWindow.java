@@ -34,7 +34,7 @@ final class BuildWindow {
 
     /** A build that runs, has passed or has failed. */
     static final class Sample {
-        final BuildSpec spec;
+        BuildSpec spec;
         boolean isRunning = true;
         long finishedAtMs;
 
@@ -111,6 +111,8 @@ final class BuildWindow {
         if (sample == null) {
             return false;
         }
+        // The job that decided the result may have run on another worker than the first.
+        sample.spec = build.getSpec();
         if (failure == null ? build.getRecord().result() != BuildResult.PASSED : isQuarantined(sample.spec)) {
             samples.remove(build.getId());
             return false;
@@ -128,10 +130,10 @@ final class BuildWindow {
         return sample.isIndependent || sample.isCheck();
     }
 
-    void removeFailuresOf(String workerName) {
+    void removeFailuresOf(String workerKey) {
         samples.values()
                 .removeIf(sample ->
-                        sample.symptom != null && sample.spec.workerName().equals(workerName));
+                        sample.symptom != null && sample.spec.getWorkerKey().equals(workerKey));
     }
 
     /** Lets the changes that failed in an outage be evidence of the next one. */
@@ -194,6 +196,6 @@ final class BuildWindow {
     }
 
     private boolean isQuarantined(BuildSpec build) {
-        return queue.getAttribution().getQuarantines().containsKey(build.workerName());
+        return queue.getAttribution().getQuarantines().containsKey(build.getWorkerKey());
     }
 }

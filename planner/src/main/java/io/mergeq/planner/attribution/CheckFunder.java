@@ -4,12 +4,15 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes checks of the mainline within a limit for each purpose, on workers without recent failures. */
 final class CheckFunder {
@@ -63,14 +66,23 @@ final class CheckFunder {
     }
 
     /** Proposes a check, unless no suitable worker has a free slot. A failing worker is the first to have one. */
-    void fundCheck(Round round, Purpose purpose, List<String> targets, ChangeId trigger, Set<String> avoidedWorkers) {
+    void fundCheck(
+            Round round,
+            Purpose purpose,
+            List<String> targets,
+            ChangeId trigger,
+            @Nullable String job,
+            Set<String> avoidedWorkers) {
         Predicate<String> isOtherWorker = name -> !avoidedWorkers.contains(name);
-        Predicate<String> isPassing = failingWorkers.negate();
-        SessionId session = round.reserveSlot(List.of(isOtherWorker.and(isPassing), isPassing, isOtherWorker));
+
+        List<String> listedTargets = targets.size() > MAX_LISTED_TARGETS ? List.of(ChangeSpec.ALL_TARGETS) : targets;
+        List<RequiredJob> jobs = queue.getLedger().getJobs().selectJobs(listedTargets);
+        String firstJob = job != null || jobs.isEmpty() ? job : jobs.get(0).name();
+        Predicate<String> isPassing = name -> !failingWorkers.test(WorkerSession.createWorkerKey(name, firstJob));
+        SessionId session =
+                round.reserveSlot(firstJob, List.of(isOtherWorker.and(isPassing), isPassing, isOtherWorker));
         if (session != null) {
-            List<String> listedTargets =
-                    targets.size() > MAX_LISTED_TARGETS ? List.of(ChangeSpec.ALL_TARGETS) : targets;
-            round.commands.add(new AttributionCommand.FundCheck(purpose, listedTargets, trigger, session));
+            round.commands.add(new AttributionCommand.FundCheck(purpose, listedTargets, trigger, session, job));
         }
     }
 }

@@ -2,6 +2,7 @@ package io.mergeq.planner.attribution;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.attribution.BuildFailure;
+import io.mergeq.core.attribution.FailureConfirmation;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
@@ -14,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Funds the builds that confirm deferred failures, and proposes each verdict once its evidence is complete. */
@@ -104,13 +104,14 @@ final class ConfirmationMonitor implements Monitor {
         if (change == null || !change.isFailureDeferred()) {
             return false;
         }
-        Predicate<String> workers = queue.getFailureConfirmation(change).findConfirmingWorkers();
+        FailureConfirmation.ConfirmingWorkers workers =
+                queue.getFailureConfirmation(change).findConfirmingWorkers();
         if (workers == null || change.getRunningBuilds().stream().anyMatch(Build::isConfirmation)) {
             return false;
         }
-        SessionId session = round.reserveSlot(List.of(workers));
+        SessionId session = round.reserveSlot(workers.job(), List.of(workers.workerNames()));
         if (session != null) {
-            round.commands.add(new AttributionCommand.FundConfirmation(id, session));
+            round.commands.add(new AttributionCommand.FundConfirmation(id, session, workers.job()));
         }
         return true;
     }

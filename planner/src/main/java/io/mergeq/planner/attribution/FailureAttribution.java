@@ -27,6 +27,7 @@ public final class FailureAttribution {
     private final Map<BuildId, Build> chargedBuilds = new HashMap<>();
     private List<Monitor> monitors = List.of();
     private long nextRoundAtMs = Long.MAX_VALUE;
+    private boolean isSlotAwaited;
 
     /** Rebuilds everything from {@code queue}, which may be in any state. */
     public FailureAttribution(QueueView queue) {
@@ -68,7 +69,12 @@ public final class FailureAttribution {
             }
         }
         nextRoundAtMs = round.commands.isEmpty() ? round.getNextRoundAtMs() : nowMs;
+        isSlotAwaited = round.isSlotAwaited;
         return round.commands;
+    }
+
+    boolean isSlotAwaited() {
+        return isSlotAwaited;
     }
 
     long getNextRoundAtMs() {

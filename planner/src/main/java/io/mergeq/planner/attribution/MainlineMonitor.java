@@ -12,6 +12,7 @@ import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictRules;
@@ -80,7 +81,9 @@ final class MainlineMonitor implements Monitor {
     private boolean isEvidence(FailedCheck failure) {
         AttributionCheck check = failure.check();
         return (check.purpose() != Purpose.PERIODIC || !failure.namedTargets().isEmpty())
-                && !attribution.getQuarantines().containsKey(check.workerName());
+                && !attribution
+                        .getQuarantines()
+                        .containsKey(WorkerSession.createWorkerKey(check.workerName(), check.job()));
     }
 
     private boolean isBreakage(FailedCheck failure) {

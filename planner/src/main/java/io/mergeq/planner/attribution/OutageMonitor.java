@@ -74,7 +74,8 @@ final class OutageMonitor implements Monitor {
                         sample.spec.id(),
                         sample.spec.workerName(),
                         outage.sinceMs(),
-                        0))
+                        0,
+                        queue.getLedger().getJobs().findJob(sample.spec.job()) == null ? null : sample.spec.job()))
                 .orElse(null);
     }
 

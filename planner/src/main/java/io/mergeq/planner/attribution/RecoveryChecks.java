@@ -51,9 +51,9 @@ final class RecoveryChecks implements Monitor {
         if (build.getKind() != BuildKind.MAINLINE_CHECK) {
             return;
         }
-        String workerName = build.getSpec().workerName();
-        if (attribution.getQuarantines().containsKey(workerName)) {
-            testEndTimesMs.put(workerName, queue.getTimeMs());
+        String workerKey = build.getSpec().getWorkerKey();
+        if (attribution.getQuarantines().containsKey(workerKey)) {
+            testEndTimesMs.put(workerKey, queue.getTimeMs());
         } else if (failure != null) {
             checkFailedAtMs = queue.getTimeMs();
         }
@@ -78,7 +78,8 @@ final class RecoveryChecks implements Monitor {
             fault = outages.findFault();
         }
         if (fault != null && isRecoveryCheckDue(round, fault)) {
-            checks.fundCheck(round, Purpose.RECOVERY, fault.targets(), fault.trigger(), Set.of(fault.workerName()));
+            checks.fundCheck(
+                    round, Purpose.RECOVERY, fault.targets(), fault.trigger(), fault.job(), Set.of(fault.workerName()));
         }
         if (!attribution.getDirectPushes().isEmpty()) {
             checkDirectPushes(round);
@@ -123,7 +124,7 @@ final class RecoveryChecks implements Monitor {
             }
         }
         if (!targets.isEmpty()) {
-            checks.fundCheck(round, Purpose.DIRECT_PUSH, targets.toList(), ChangeId.MAINLINE, Set.of());
+            checks.fundCheck(round, Purpose.DIRECT_PUSH, targets.toList(), ChangeId.MAINLINE, null, Set.of());
         }
     }
 
@@ -137,10 +138,10 @@ final class RecoveryChecks implements Monitor {
                 .sorted(Comparator.comparingLong(this::computeTestAtMs))
                 .toList();
         for (Fault fault : dueFaults) {
-            SessionId session = round.reserveTestSlot(fault.workerName());
+            SessionId session = round.reserveTestSlot(fault);
             if (session != null) {
                 round.commands.add(new AttributionCommand.FundCheck(
-                        Purpose.WORKER_TEST, fault.targets(), fault.trigger(), session));
+                        Purpose.WORKER_TEST, fault.targets(), fault.trigger(), session, fault.job()));
                 return;
             }
         }
@@ -148,6 +149,6 @@ final class RecoveryChecks implements Monitor {
 
     private long computeTestAtMs(Fault fault) {
         return CheckFunder.computeRetryAtMs(
-                fault.sinceMs(), testEndTimesMs.getOrDefault(fault.workerName(), fault.sinceMs()));
+                fault.sinceMs(), testEndTimesMs.getOrDefault(fault.getWorkerKey(), fault.sinceMs()));
     }
 }

@@ -1,5 +1,6 @@
 package io.mergeq.planner.attribution;
 
+import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.SlotLedger;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     final long nowMs;
     final List<Command> commands = new ArrayList<>();
+
+    /** Whether a monitor found the workers of a required job busy. */
+    boolean isSlotAwaited;
 
     private final SlotLedger ledger;
     private final List<SessionId> reservedSlots = new ArrayList<>();
@@ -42,17 +46,19 @@ final class Round {
 
     /** Reserves a slot as {@link SlotLedger#findPreferredSession} chooses it, or returns null. */
     @Nullable
-    SessionId reserveSlot(List<Predicate<String>> preferredWorkers) {
-        return hasUnusedBudget()
-                ? reserveSlotOf(ledger.findPreferredSession(preferredWorkers, this::hasFreeSlot))
+    SessionId reserveSlot(@Nullable String job, List<Predicate<String>> preferredWorkers) {
+        SessionId session = hasUnusedBudget()
+                ? reserveSlotOf(ledger.findPreferredSession(job, preferredWorkers, this::hasFreeSlot))
                 : null;
+        isSlotAwaited |= session == null && job != null && ledger.hasActiveWorker(job, name -> true);
+        return session;
     }
 
-    /** Reserves a slot of the quarantined worker {@code workerName}, or returns null. */
+    /** Reserves a slot of the quarantined worker of {@code fault}, or returns null. */
     @Nullable
-    SessionId reserveTestSlot(String workerName) {
-        return reserveSlotOf(ledger.streamTestSessions(workerName)
-                .filter(session -> hasUnusedBudget() && hasFreeSlot(session))
+    SessionId reserveTestSlot(Fault fault) {
+        return reserveSlotOf(ledger.streamTestSessions(fault.workerName())
+                .filter(session -> hasUnusedBudget() && hasFreeSlot(session) && ledger.hasLabels(session, fault.job()))
                 .findFirst()
                 .orElse(null));
     }

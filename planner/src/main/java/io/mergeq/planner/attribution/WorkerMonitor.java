@@ -12,6 +12,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SlotLedger;
+import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.ChangeId;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a worker out of service when its builds keep failing, and discards those failures. It returns once a build that was
- * funded after them passes on it, which {@link RecoveryChecks} keeps trying.
+ * funded after them passes on it, which {@link RecoveryChecks} keeps trying. With required jobs, all of this is separate for
+ * each job of a worker, so the maps have {@linkplain BuildFailure#getWorkerKey worker keys}.
  */
 final class WorkerMonitor implements Monitor {
     private static final int MIN_QUARANTINE_SCORE = 5;
@@ -76,8 +78,8 @@ final class WorkerMonitor implements Monitor {
         failures.streamFailures().filter(this::isAfterLastPass).forEach(this::addFailure);
     }
 
-    boolean hasRecentFailure(String workerName) {
-        return streaks.containsKey(workerName);
+    boolean hasRecentFailure(String workerKey) {
+        return streaks.containsKey(workerKey);
     }
 
     @Override
@@ -85,7 +87,9 @@ final class WorkerMonitor implements Monitor {
         if (failure != null) {
             addFailure(failure);
         } else if (build.getRecord().result() == BuildResult.PASSED) {
-            recordPass(build.getSpec().workerName());
+            if (!build.hasJobs()) {
+                recordPass(build.getSpec().workerName());
+            }
             BuildFailure.listFailures(build.getHead()).stream()
                     .filter(earlier ->
                             isAfterLastPass(earlier) && earlier.build().hasSamePath(build))
@@ -99,8 +103,16 @@ final class WorkerMonitor implements Monitor {
             clearStreak(quarantined.workerName());
             mayDiscard = true;
         } else if (event instanceof QueueEvent.SessionClosed closed) {
-            clearStreak(closed.session().workerName());
-        } else if (event instanceof AttributionEvent.OutageBegan) {
+            String name = closed.session().workerName();
+            clearStreak(name);
+            queue.getLedger()
+                    .getJobs()
+                    .getRequiredJobs()
+                    .forEach(job -> clearStreak(WorkerSession.createWorkerKey(name, job.name())));
+        } else if (event instanceof QueueEvent.JobUpdated updated
+                && updated.run().result() == BuildResult.PASSED) {
+            recordPass(updated.run().spec().getWorkerKey());
+        } else if (event instanceof AttributionEvent.OutageBegan || event instanceof QueueEvent.JobsRequired) {
             streaks.clear();
             candidates.clear();
         }
@@ -113,11 +125,11 @@ final class WorkerMonitor implements Monitor {
             mayDiscard = !quarantines.isEmpty()
                     && failures.discardFailures(
                             round,
-                            failure -> quarantines.containsKey(failure.getWorkerName()) && isAfterLastPass(failure));
+                            failure -> quarantines.containsKey(failure.getWorkerKey()) && isAfterLastPass(failure));
         }
         for (Fault fault : quarantines.values()) {
             if (!mayDiscard && (hasPassedSince(fault) || hasOtherCause(fault.targets()))) {
-                round.commands.add(new AttributionCommand.ReinstateWorker(fault.workerName()));
+                round.commands.add(new AttributionCommand.ReinstateWorker(fault.getWorkerKey()));
             }
         }
         if (!candidates.isEmpty()) {
@@ -128,31 +140,32 @@ final class WorkerMonitor implements Monitor {
     /** Proposes at most one, because each changes whether the next is allowed. */
     private void proposeQuarantine(Round round) {
         for (BuildFailure failure : List.copyOf(candidates.values())) {
-            String name = failure.getWorkerName();
-            if (isQuarantineAllowed(name) && !hasOtherCause(failure.getTargets())) {
+            String name = failure.getWorkerKey();
+            if (isQuarantineAllowed(failure) && !hasOtherCause(failure.getTargets())) {
                 round.commands.add(new AttributionCommand.QuarantineWorker(
-                        name,
+                        failure.getWorkerName(),
                         failure.getId(),
                         failure.getTargets(),
-                        failure.build().getSpec().head()));
+                        failure.build().getSpec().head(),
+                        failure.getJob()));
                 return;
             }
             candidates.remove(name);
         }
     }
 
-    private boolean isQuarantineAllowed(String workerName) {
+    private boolean isQuarantineAllowed(BuildFailure failure) {
         SlotLedger ledger = queue.getLedger();
-        return !Objects.requireNonNull(streaks.get(workerName))
+        return !Objects.requireNonNull(streaks.get(failure.getWorkerKey()))
                         .contradictedBuilds
                         .isEmpty()
                 || (WORKERS_PER_QUARANTINE * attribution.getQuarantines().size()
                                 < ledger.getSessions().size()
-                        && ledger.hasActiveWorker(name -> !name.equals(workerName)));
+                        && ledger.hasActiveWorker(failure.getJob(), name -> !name.equals(failure.getWorkerName())));
     }
 
     private void addFailure(BuildFailure failure) {
-        String name = failure.getWorkerName();
+        String name = failure.getWorkerKey();
         if (attribution.getQuarantines().containsKey(name)) {
             mayDiscard = true;
         } else if (!hasOtherCause(failure.getTargets())
@@ -173,7 +186,7 @@ final class WorkerMonitor implements Monitor {
     }
 
     private void addContradiction(BuildFailure failure) {
-        Streak streak = streaks.get(failure.getWorkerName());
+        Streak streak = streaks.get(failure.getWorkerKey());
         if (streak != null
                 && streak.contradictedBuilds.size() < MAX_QUARANTINE_SCORE
                 && streak.contradictedBuilds.add(failure.getId())) {
@@ -185,7 +198,7 @@ final class WorkerMonitor implements Monitor {
     private void addPoints(Streak streak, BuildFailure failure, int pointCount) {
         streak.score += pointCount;
         if (streak.score >= computeQuarantineScore() && failure.build().getKind() != BuildKind.MAINLINE_CHECK) {
-            candidates.put(failure.getWorkerName(), failure);
+            candidates.put(failure.getWorkerKey(), failure);
         }
     }
 
@@ -196,24 +209,24 @@ final class WorkerMonitor implements Monitor {
         return Math.max(MIN_QUARANTINE_SCORE, Math.min(MAX_QUARANTINE_SCORE, score));
     }
 
-    private void recordPass(String workerName) {
-        Streak streak = streaks.get(workerName);
+    private void recordPass(String workerKey) {
+        Streak streak = streaks.get(workerKey);
         int score = streak == null ? 0 : streak.score;
         meanHealthyScore += (score - meanHealthyScore) / Math.min(++passCount, RATE_WINDOW_PASSES);
-        clearStreak(workerName);
+        clearStreak(workerKey);
     }
 
-    private void clearStreak(String workerName) {
-        streaks.remove(workerName);
-        candidates.remove(workerName);
+    private void clearStreak(String workerKey) {
+        streaks.remove(workerKey);
+        candidates.remove(workerKey);
     }
 
     private boolean isAfterLastPass(BuildFailure failure) {
-        return failure.getId().isAfter(attribution.getLastPassedBuild(failure.getWorkerName()));
+        return failure.getId().isAfter(attribution.getLastPassedBuild(failure.getWorkerKey()));
     }
 
     private boolean hasPassedSince(Fault fault) {
-        return attribution.getLastPassedBuild(fault.workerName()).isAfter(fault.build());
+        return attribution.getLastPassedBuild(fault.getWorkerKey()).isAfter(fault.build());
     }
 
     private boolean hasOtherCause(List<String> failedTargets) {

@@ -36,6 +36,7 @@ public final class BestFirstPlanner implements Planner {
     private final Set<ChangeId> arrivals = new LinkedHashSet<>();
 
     private boolean moved;
+    private boolean isSlotAwaited;
 
     public BestFirstPlanner(QueueView queue) {
         this.queue = queue;
@@ -57,6 +58,11 @@ public final class BestFirstPlanner implements Planner {
     }
 
     @Override
+    public void setSlotAwaited(boolean isSlotAwaited) {
+        this.isSlotAwaited = isSlotAwaited;
+    }
+
+    @Override
     public List<Command> planRound(long nowMs) {
         // Failures go in a round of their own, because they change which paths exist.
         List<Command> failures = staleChanges.stream()
@@ -68,7 +74,7 @@ public final class BestFirstPlanner implements Planner {
         }
         staleChanges.forEach(this::rebuildCursor);
         staleChanges.clear();
-        List<Command> commands = allocator.allocateSlots(candidates);
+        List<Command> commands = allocator.allocateSlots(candidates, isSlotAwaited);
         for (Command command : commands) {
             if (command instanceof Command.FundBuild fund) {
                 // The cursor has advanced past a command that may yet be rejected or dropped.

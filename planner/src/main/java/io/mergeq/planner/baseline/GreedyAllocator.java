@@ -6,6 +6,7 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.enumeration.CandidateHeap;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +19,27 @@ final class GreedyAllocator {
         this.queue = queue;
     }
 
-    List<Command> allocateSlots(CandidateHeap<HeadCursor> candidates) {
+    List<Command> allocateSlots(CandidateHeap<HeadCursor> candidates, boolean isSlotAwaited) {
         int freeSlotCount = queue.getLedger().getFreeSlotCount();
         HeadCursor best = candidates.peekBest();
         if (freeSlotCount == 0 && best != null) {
             return preemptForOldestChange(best.getHead());
         }
         List<Command> commands = new ArrayList<>();
-        for (; best != null && commands.size() < freeSlotCount; best = candidates.peekBest()) {
+        JobAdmission admission = JobAdmission.readQueue(queue, isSlotAwaited);
+        int maxCount = Math.min(freeSlotCount, admission.getMaxBuildCount());
+        List<HeadCursor> skipped = new ArrayList<>();
+        for (; best != null && commands.size() < maxCount; best = candidates.peekBest()) {
+            if (!admission.admitsChange(best.getHead())) {
+                candidates.removeEntry(best);
+                skipped.add(best);
+                continue;
+            }
             commands.add(best.createCommand());
             best.advanceCursor();
             candidates.setPriority(best, best.getScore());
         }
+        skipped.forEach(cursor -> candidates.setPriority(cursor, cursor.getScore()));
         return commands;
     }
 
@@ -39,8 +49,8 @@ final class GreedyAllocator {
      */
     private List<Command> preemptForOldestChange(PendingChange head) {
         if (!head.equals(queue.getPendingChanges().iterator().next())
-                || queue.getLedger().getChargedBuilds().size()
-                        != queue.getLedger().getBudget()) {
+                || queue.getLedger().countChargedSlots() != queue.getLedger().getBudget()
+                || !queue.getLedger().getJobs().getRequiredJobs().isEmpty()) {
             return List.of();
         }
         Build newestBuild = null;

@@ -9,6 +9,7 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.planner.JobAdmission;
 import io.mergeq.planner.Planner;
 import io.mergeq.planner.QueueEventDispatcher;
 import io.mergeq.planner.QueueObserver;
@@ -28,6 +29,7 @@ public final class QueueOrderPlanner implements Planner {
     private final NavigableMap<Long, PendingChange> unfundedChanges = new TreeMap<>();
 
     private boolean needsFullScan = true;
+    private boolean isSlotAwaited;
 
     /** Creates a planner that, unless it {@code speculates}, builds only changes without unresolved dependencies. */
     public QueueOrderPlanner(QueueView queue, boolean speculates) {
@@ -41,6 +43,11 @@ public final class QueueOrderPlanner implements Planner {
     }
 
     @Override
+    public void setSlotAwaited(boolean isSlotAwaited) {
+        this.isSlotAwaited = isSlotAwaited;
+    }
+
+    @Override
     public List<Command> planRound(long nowMs) {
         if (needsFullScan) {
             needsFullScan = false;
@@ -51,8 +58,10 @@ public final class QueueOrderPlanner implements Planner {
         NavigableMap<Long, Command> commands = new TreeMap<>();
         failingChanges.forEach(
                 (sequence, change) -> commands.put(sequence, new Command.FailChange(change.getId(), null)));
+        JobAdmission admission = JobAdmission.readQueue(queue, isSlotAwaited);
         unfundedChanges.values().stream()
-                .limit(queue.getLedger().getFreeSlotCount())
+                .filter(admission::admitsChange)
+                .limit(Math.min(queue.getLedger().getFreeSlotCount(), admission.getMaxBuildCount()))
                 .forEach(change -> commands.put(
                         change.getSequence(), new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
         return List.copyOf(commands.values());

@@ -44,7 +44,7 @@ class BaselineChecksTest {
                 new Payload("test", "", List.of()),
                 "author",
                 "digest")));
-        Command check = new AttributionCommand.FundCheck(Purpose.RECOVERY, TARGETS, CHANGE, SESSION);
+        Command check = new AttributionCommand.FundCheck(Purpose.RECOVERY, TARGETS, CHANGE, SESSION, null);
         BuildId failedCheck = fundBuild(check);
         applyCommand(new Command.FinishBuild(failedCheck, SESSION, FAILURE));
         applyCommand(new AttributionCommand.DeclareMainlineFault(failedCheck, /* isBreakage= */ false));

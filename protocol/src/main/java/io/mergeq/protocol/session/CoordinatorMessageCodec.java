@@ -27,6 +27,9 @@ public final class CoordinatorMessageCodec {
                     .setLastBuildId(grant.lastBuildId())
                     .addAllRunningBuilds(encodeBuildIds(grant.runningBuilds()))
                     .addAllCancellingBuilds(encodeBuildIds(grant.cancellingBuilds()));
+        } else if (message instanceof CoordinatorMessage.StartBuild start
+                && start.request().job() != null) {
+            builder.setStartJob(encodeRequest(start.request()));
         } else if (message instanceof CoordinatorMessage.StartBuild start) {
             builder.setStartBuild(encodeRequest(start.request()));
         } else if (message instanceof CoordinatorMessage.CancelBuild cancel) {
@@ -52,6 +55,7 @@ public final class CoordinatorMessageCodec {
                         decodeBuildIds(grant.getCancellingBuildsList()));
             }
             case START_BUILD -> new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartBuild()));
+            case START_JOB -> new CoordinatorMessage.StartBuild(session, decodeRequest(message.getStartJob()));
             case CANCEL_BUILD ->
                 new CoordinatorMessage.CancelBuild(
                         session, new BuildId(message.getCancelBuild().getBuildId()));
@@ -71,6 +75,9 @@ public final class CoordinatorMessageCodec {
                 .addAllLandedReferrers(encodeChanges(request.landedReferrers()))
                 .setFundedAtMs(request.fundedAtMs());
         request.landedReferences().forEach(id -> builder.addLandedReferences(id.value()));
+        if (request.job() != null) {
+            builder.setJob(Mappers.REQUIRED_JOB.encodeValue(request.job()));
+        }
         if (request.mainlineCommit() != null) {
             builder.setMainlineCommit(request.mainlineCommit());
         }
@@ -87,7 +94,8 @@ public final class CoordinatorMessageCodec {
                 message.getLandedReferencesList().stream().map(ChangeId::new).collect(Collectors.toSet()),
                 message.hasMainlineCommit() ? message.getMainlineCommit() : null,
                 decodeChanges(message.getLandedReferrersList()),
-                message.getFundedAtMs());
+                message.getFundedAtMs(),
+                message.hasJob() ? Mappers.REQUIRED_JOB.decodeMessage(message.getJob()) : null);
     }
 
     private static List<SessionProto.BuildRequest.TreeChange> encodeChanges(List<BuildRequest.TreeChange> changes) {

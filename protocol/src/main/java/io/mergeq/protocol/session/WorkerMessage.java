@@ -15,6 +15,7 @@ public sealed interface WorkerMessage {
      * @param opening whether the session has never had a lease; only such a heartbeat opens it
      * @param sentAtMs the worker's monotonic time, which the grant echoes
      * @param knownBuilds the running and stopped builds, which need no {@link CoordinatorMessage.StartBuild}
+     * @param labels empty only for a worker that cannot run required jobs
      */
     record Heartbeat(
             SessionId session,
@@ -22,10 +23,12 @@ public sealed interface WorkerMessage {
             int slotCount,
             boolean opening,
             long sentAtMs,
-            List<BuildId> knownBuilds)
+            List<BuildId> knownBuilds,
+            List<String> labels)
             implements WorkerMessage {
         public Heartbeat {
             knownBuilds = List.copyOf(knownBuilds);
+            labels = List.copyOf(labels);
         }
     }
 

@@ -17,6 +17,7 @@ public final class WorkerMessageCodec {
                     .setWorkerName(heartbeat.workerName())
                     .setSlotCount(heartbeat.slotCount())
                     .setOpening(heartbeat.opening())
+                    .addAllLabels(heartbeat.labels())
                     .setSentAtMs(heartbeat.sentAtMs())
                     .addAllKnownBuilds(encodeBuildIds(heartbeat.knownBuilds()));
         } else if (message instanceof WorkerMessage.ReportBuild report) {
@@ -42,7 +43,8 @@ public final class WorkerMessageCodec {
                         heartbeat.getSlotCount(),
                         heartbeat.getOpening(),
                         heartbeat.getSentAtMs(),
-                        decodeBuildIds(heartbeat.getKnownBuildsList()));
+                        decodeBuildIds(heartbeat.getKnownBuildsList()),
+                        heartbeat.getLabelsList());
             }
             case REPORT_BUILD ->
                 new WorkerMessage.ReportBuild(

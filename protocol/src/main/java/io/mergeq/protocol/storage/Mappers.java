@@ -4,6 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.Payload;
@@ -19,6 +20,9 @@ public final class Mappers {
             createFactory().createMapper(Payload.class, TypesProto.Payload.getDefaultInstance());
     public static final MessageMapper<BuildReport, TypesProto.BuildReport> BUILD_REPORT =
             createFactory().createMapper(BuildReport.class, TypesProto.BuildReport.getDefaultInstance());
+
+    public static final MessageMapper<RequiredJob, TypesProto.RequiredJob> REQUIRED_JOB =
+            createFactory().createMapper(RequiredJob.class, TypesProto.RequiredJob.getDefaultInstance());
 
     private record StoredPayload(String type, String data, ByteString binaryData, List<ChangeId> references) {
         static StoredPayload of(Payload payload) {

@@ -38,13 +38,16 @@ public final class EventIndex {
         }
     }
 
-    /** The events of one build. */
+    /** The events of what holds one slot: a build, or the run of one of its jobs. */
     public static final class BuildEvents {
         public final LogEvent.BuildFunded funding;
         final long fundedCursor;
         final long fundedAtMs;
         /** The budget when the build was funded. */
         final int budget;
+
+        @Nullable
+        String job;
 
         public long cancelCursor = NEVER;
         public @Nullable String cancelReason;
@@ -66,6 +69,8 @@ public final class EventIndex {
 
     private final Map<String, ChangeEvents> changes = new LinkedHashMap<>();
     private final Map<String, BuildEvents> builds = new LinkedHashMap<>();
+    private final Map<String, LogEvent.BuildFunded> buildsWithJobs = new HashMap<>();
+    private final Map<String, String> passedRunsByBuild = new HashMap<>();
     private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
     private final NavigableMap<Long, Restore> restoresByTimeMs = new TreeMap<>();
     private final Map<String, Long> closingTimesMsBySession = new HashMap<>();
@@ -104,18 +109,61 @@ public final class EventIndex {
             lastBuildNumber = parseBuildNumber(funded.build());
             builds.put(funded.build(), new BuildEvents(funded, lastCursor, getTimeMs(entry), budget));
         } else if (event instanceof LogEvent.BuildCancelRequested request) {
-            findBuild(request.build()).ifPresent(build -> {
-                build.cancelCursor = lastCursor;
-                build.cancelledAtMs = getTimeMs(entry);
-                build.cancelReason = request.reason();
-            });
+            recordCancelRequest(request.build(), request.reason(), entry);
         } else if (event instanceof LogEvent.BuildFinished finished) {
-            findBuild(finished.build()).ifPresent(build -> {
-                build.releasedCursor = lastCursor;
-                build.releasedAtMs = getTimeMs(entry);
-                build.result = finished.result();
-            });
+            recordRelease(finished.build(), finished.result(), entry);
+        } else if (event instanceof LogEvent.JobStarted started) {
+            addRun(started, entry);
+        } else if (event instanceof LogEvent.JobCancelRequested request) {
+            recordCancelRequest(request.run(), request.reason(), entry);
+        } else if (event instanceof LogEvent.JobFinished finished) {
+            recordRelease(finished.run(), finished.result(), entry);
+            if (finished.result().equals("passed")) {
+                passedRunsByBuild.put(finished.build(), finished.run());
+            }
         }
+    }
+
+    /** Returns an id under which a worker has run the tree of the passed {@code build}. */
+    String getPassedRun(String build) {
+        return passedRunsByBuild.getOrDefault(build, build);
+    }
+
+    /** The first run replaces its build, which no worker knows. */
+    private void addRun(LogEvent.JobStarted run, LogEntry entry) {
+        Optional.ofNullable(builds.remove(run.build()))
+                .ifPresent(build -> buildsWithJobs.put(run.build(), build.funding));
+        LogEvent.BuildFunded build = buildsWithJobs.get(run.build());
+        if (build != null) {
+            LogEvent.BuildFunded funding = new LogEvent.BuildFunded(
+                    run.run(),
+                    build.head(),
+                    build.kind(),
+                    build.assumesLanded(),
+                    build.assumesNotLanded(),
+                    run.session(),
+                    run.worker());
+            BuildEvents events = new BuildEvents(funding, lastCursor, getTimeMs(entry), budget);
+            events.job = run.job();
+            builds.put(run.run(), events);
+            lastBuildNumber = parseBuildNumber(run.run());
+        }
+    }
+
+    private void recordCancelRequest(String id, @Nullable String reason, LogEntry entry) {
+        findBuild(id).ifPresent(build -> {
+            build.cancelCursor = lastCursor;
+            build.cancelledAtMs = getTimeMs(entry);
+            build.cancelReason = reason;
+        });
+    }
+
+    private void recordRelease(String id, String result, LogEntry entry) {
+        findBuild(id).ifPresent(build -> {
+            build.releasedCursor = lastCursor;
+            build.releasedAtMs = getTimeMs(entry);
+            build.result = result;
+        });
     }
 
     /** Returns the events of a change; every cursor is {@link #NEVER} if {@code id} was not accepted. */

@@ -57,7 +57,7 @@ record WorkerResultCheck(RunRecords records, WorkerRuns runs) {
     }
 
     private void checkLandedTree(LogEvent.ChangeLanded landed) {
-        BuildRun run = runs.findRun(landed.build());
+        BuildRun run = runs.findRun(records.log().getPassedRun(landed.build()));
         for (String id : run == null ? List.<String>of() : run.tree()) {
             ChangeEvents member = records.log().getChange(id);
             requireTrue(

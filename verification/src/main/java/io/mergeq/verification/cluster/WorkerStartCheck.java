@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** P6 as the workers recorded it. */
 record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
-    private record PathKey(String kind, List<String> tree) {}
+    private record PathKey(
+            String kind, List<String> tree, @Nullable String job) {}
 
     String checkStarts() {
         Set<String> startedBuilds = new HashSet<>();
@@ -37,7 +39,8 @@ record WorkerStartCheck(RunRecords records, WorkerRuns runs) {
                 continue;
             }
             List<FundedRun> running = runningByPath.computeIfAbsent(
-                    new PathKey(started.run().kind(), started.run().tree()), unused -> new ArrayList<>());
+                    new PathKey(started.run().kind(), started.run().tree(), started.events().job),
+                    unused -> new ArrayList<>());
             running.removeIf(
                     other -> !runs.isRunningAt(other.run(), started.run().startMs()));
             List<String> concurrentBuilds = running.stream()

@@ -28,12 +28,14 @@ final class BudgetCheck implements PromiseCheck {
             setBudget(initialized.budget());
         } else if (event instanceof LogEvent.BudgetChanged changed) {
             setBudget(changed.budget());
+        } else if (event instanceof LogEvent.JobStarted started) {
+            requireTrue(state.chargedSlotCount < budget, "run %s exceeds the budget of %d", started.run(), budget);
         }
     }
 
     @Override
     public void onBuildFunded(LoggedBuild build) {
-        requireTrue(state.chargedBuilds.size() < budget, "build %s exceeds the budget of %d", build, budget);
+        requireTrue(state.chargedSlotCount < budget, "build %s exceeds the budget of %d", build, budget);
     }
 
     private void setBudget(int newBudget) {

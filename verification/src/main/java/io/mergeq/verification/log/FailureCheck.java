@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 final class FailureCheck implements PromiseCheck {
     /** The failures that git reports at submission, or once the dependencies are final. */
     private static final Set<String> GIT_REASONS =
-            Set.of("merge_conflict", "empty_diff", "push_rejected", "invalid_target_graph");
+            Set.of("merge_conflict", "empty_diff", "push_rejected", "invalid_target_graph", "invalid_job_file");
 
     private final LogState state;
 

@@ -72,7 +72,8 @@ final class GroundTruth {
                 landedReferences,
                 null,
                 landedReferrers,
-                Math.round(build.fundedAtS * 1000));
+                Math.round(build.fundedAtS * 1000),
+                null);
         return BuildModel.computeBuild(request, this::getSimulation);
     }
 
@@ -90,7 +91,8 @@ final class GroundTruth {
                         Set.of(),
                         null,
                         List.of(),
-                        Math.round(check.fundedAtS * 1000)),
+                        Math.round(check.fundedAtS * 1000),
+                        null),
                 this::getSimulation);
     }
 

@@ -86,6 +86,15 @@ public final class HistoryChecker {
             state.requestCancel(build);
         } else if (event instanceof LogEvent.BuildFinished finished) {
             finishBuild(finished);
+        } else if (event instanceof LogEvent.JobsRequired required) {
+            state.jobs.requiredJobs = required.jobs();
+        } else if (event instanceof LogEvent.JobStarted started) {
+            state.startRun(started);
+        } else if (event instanceof LogEvent.JobCancelRequested request) {
+            state.stopRun(request.run(), /* hasPassed= */ false);
+        } else if (event instanceof LogEvent.JobFinished finished) {
+            state.stopRun(finished.run(), finished.result().equals("passed"));
+            state.releaseRun(finished.run());
         } else if (event instanceof LogEvent.ChangeLanded landed) {
             resolveChange(
                     landed.change(),

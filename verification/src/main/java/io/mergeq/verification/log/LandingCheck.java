@@ -85,6 +85,14 @@ final class LandingCheck implements PromiseCheck {
         requireTrue(pass.orElseThrow().kind != BuildKind.PROBE, "change %s lands from probe %s", change, buildId);
         requireTrue(pass.orElseThrow().matchesOutcomes(), "the assumptions of build %s do not hold", buildId);
         requireTrue(!pass.orElseThrow().reordered, "a move has reordered the tree of build %s", buildId);
+        for (LogEvent.JobsRequired.Job job : state.jobs.selectJobs(change)) {
+            requireTrue(
+                    pass.orElseThrow().jobs.contains(job)
+                            && pass.orElseThrow().passedJobs.contains(job.name()),
+                    "build %s has not passed the required job %s",
+                    buildId,
+                    job.name());
+        }
         requireTrue(change.parent == null || change.parent.isLanded(), "change %s lands without its parent", change);
     }
 }

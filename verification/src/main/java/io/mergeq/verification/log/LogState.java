@@ -1,5 +1,6 @@
 package io.mergeq.verification.log;
 
+import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -27,7 +28,10 @@ final class LogState {
     /** A held change counts as cancelled, and its release adds a new change with the same id. */
     final Set<String> heldChangeIds = new LinkedHashSet<>();
 
+    final LoggedJobs jobs = new LoggedJobs();
+
     double nowS;
+    int chargedSlotCount;
 
     private final Map<String, Set<LoggedChange>> pendingByTarget = new HashMap<>();
 
@@ -119,8 +123,33 @@ final class LogState {
 
     void addBuild(LoggedBuild build) {
         chargedBuilds.put(build.id, build);
+        build.jobs = jobs.selectJobs(build.head);
+        chargedSlotCount += build.jobs.isEmpty() ? 1 : 0;
         build.head.runningBuilds.add(build);
         build.head.fundedBuildCount++;
+    }
+
+    void startRun(LogEvent.JobStarted run) {
+        jobs.chargedRuns.put(run.run(), run);
+        chargedSlotCount++;
+        getChargedBuild(run.build()).runningJobs.put(run.job(), run.run());
+    }
+
+    /** Records that a run was asked to stop or has stopped. */
+    void stopRun(String id, boolean hasPassed) {
+        LogEvent.JobStarted run = Objects.requireNonNull(jobs.chargedRuns.get(id));
+        LoggedBuild build = chargedBuilds.get(run.build());
+        if (build != null) {
+            build.runningJobs.remove(run.job(), id);
+            if (hasPassed) {
+                build.passedJobs.add(run.job());
+            }
+        }
+    }
+
+    void releaseRun(String id) {
+        jobs.chargedRuns.remove(id);
+        chargedSlotCount--;
     }
 
     void requestCancel(LoggedBuild build) {
@@ -133,6 +162,7 @@ final class LogState {
         build.result = result;
         build.failedTargets = failedTargets;
         chargedBuilds.remove(build.id);
+        chargedSlotCount -= build.jobs.isEmpty() ? 1 : 0;
         build.head.runningBuilds.remove(build);
         if (build.head.isPending()
                 && result != BuildResult.CANCELLED

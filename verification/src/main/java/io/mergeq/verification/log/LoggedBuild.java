@@ -1,11 +1,14 @@
 package io.mergeq.verification.log;
 
+import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.worker.simulated.SimulatedBuild;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,14 @@ final class LoggedBuild {
 
     /** The included changes that a move put behind the head. No outcome makes the assumption about them hold. */
     final Set<LoggedChange> overtaken = new HashSet<>();
+
+    /** The ids of the runs that hold a slot and have no cancel request, by job. */
+    final Map<String, String> runningJobs = new HashMap<>();
+
+    final Set<String> passedJobs = new HashSet<>();
+
+    /** The jobs that the head needed at funding. */
+    Set<LogEvent.JobsRequired.Job> jobs = Set.of();
 
     /** Whether a move has reversed two included changes that conflict. Such a build cannot land its head. */
     boolean reordered;

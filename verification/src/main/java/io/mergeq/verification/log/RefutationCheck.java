@@ -4,8 +4,11 @@ import static io.mergeq.verification.log.ViolationException.requireTrue;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.queue.FinalState;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -17,6 +20,10 @@ final class RefutationCheck implements PromiseCheck {
     private final LogState state;
     private final double toleranceS;
     private final Set<LoggedBuild> refutedBuilds = new LinkedHashSet<>();
+
+    /** The builds with jobs that were cancelled or finished in this transition. */
+    private final List<LoggedBuild> stoppedBuilds = new ArrayList<>();
+
     private double firstRefutedAtS;
 
     RefutationCheck(LogState state, double toleranceS) {
@@ -59,6 +66,12 @@ final class RefutationCheck implements PromiseCheck {
     @Override
     public void onCancelRequested(LoggedBuild build) {
         refutedBuilds.remove(build);
+        addStoppedBuild(build);
+    }
+
+    @Override
+    public void onBuildFinished(LoggedBuild build, BuildResult result, List<String> failedTargets) {
+        addStoppedBuild(build);
     }
 
     @Override
@@ -77,7 +90,17 @@ final class RefutationCheck implements PromiseCheck {
         }
     }
 
+    private void addStoppedBuild(LoggedBuild build) {
+        if (!build.runningJobs.isEmpty()) {
+            stoppedBuilds.add(build);
+            firstRefutedAtS = refutedBuilds.isEmpty() ? state.nowS : firstRefutedAtS;
+        }
+    }
+
     private void requireAllCancelled() {
+        stoppedBuilds.forEach(build -> requireTrue(
+                build.runningJobs.isEmpty(), "the jobs %s of build %s were not cancelled", build.runningJobs, build));
+        stoppedBuilds.clear();
         requireTrue(refutedBuilds.isEmpty(), "the refuted builds %s were not cancelled", refutedBuilds);
     }
 }

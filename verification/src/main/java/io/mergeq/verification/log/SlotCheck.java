@@ -32,6 +32,18 @@ final class SlotCheck implements PromiseCheck {
             requireCharged(request.build());
         } else if (event instanceof LogEvent.BuildFinished finished) {
             requireCharged(finished.build());
+        } else if (event instanceof LogEvent.JobStarted started) {
+            requireTrue(usedBuildIds.add(started.run()), "build id %s is reused", started.run());
+            requireCharged(started.build());
+            LoggedBuild build = state.getChargedBuild(started.build());
+            requireTrue(
+                    build.cancelRequestedAtS == null && !build.runningJobs.containsKey(started.job()),
+                    "run %s is a duplicate, or its build is cancelling",
+                    started.run());
+        } else if (event instanceof LogEvent.JobCancelRequested request) {
+            requireChargedRun(request.run());
+        } else if (event instanceof LogEvent.JobFinished finished) {
+            requireChargedRun(finished.run());
         }
     }
 
@@ -63,6 +75,14 @@ final class SlotCheck implements PromiseCheck {
                 "%d slots were never released, including those of %s",
                 state.chargedBuilds.size(),
                 state.chargedBuilds.keySet().stream().limit(3).toList());
+        requireTrue(
+                state.jobs.chargedRuns.isEmpty(),
+                "the slots of runs %s were never released",
+                state.jobs.chargedRuns.keySet());
+    }
+
+    private void requireChargedRun(String runId) {
+        requireTrue(state.jobs.chargedRuns.containsKey(runId), "run %s holds no slot", runId);
     }
 
     private void requireCharged(String buildId) {

@@ -15,6 +15,8 @@ final class BuildEnvironment {
                 "true",
                 "MERGEQ_BUILD_ID",
                 request.id().toString(),
+                "MERGEQ_JOB",
+                request.job() == null ? "" : request.job().name(),
                 "MERGEQ_CHANGE_ID",
                 request.changes().isEmpty() ? "" : request.head().id().value(),
                 "MERGEQ_COMMIT",

@@ -91,7 +91,8 @@ final class BuildRunner {
         if (mainlineCommit == null) {
             throw new IOException("the worker has a build command, but the coordinators have no repository");
         }
-        log.writeNote("build " + request.id() + " of mainline " + mainlineCommit
+        log.writeNote((request.job() == null ? "build " : "job " + request.job().name() + ", run ") + request.id()
+                + " of mainline " + mainlineCommit
                 + request.changes().stream().map(change -> " + " + change.id()).collect(Collectors.joining()));
         Optional<String> fetchError = fetcher.fetchCommits(request, control);
         if (control.isStopRequested()) {
@@ -137,7 +138,11 @@ final class BuildRunner {
         try {
             if (!control.isStopRequested()) {
                 workspace.prepareCache(origins, request.kind() == BuildKind.MAINLINE_CHECK);
-                workspace.prepareBuild(commit, mainlineCommit, config.command(), targets);
+                workspace.prepareBuild(
+                        commit,
+                        mainlineCommit,
+                        request.job() == null ? config.command() : request.job().command(),
+                        targets);
             }
             if (control.isStopRequested()) {
                 return createStopReport(control);

@@ -134,7 +134,8 @@ class BuildModelTest {
                         Set.of(),
                         null,
                         List.of(),
-                        originMs + elapsedMs),
+                        originMs + elapsedMs,
+                        null),
                 change -> SimulationPayloads.fromPayload(change.payload()));
 
         assertThat(build.report().result()).isEqualTo(expectedResult);
@@ -156,7 +157,8 @@ class BuildModelTest {
                 Set.of(),
                 null,
                 List.of(new BuildRequest.TreeChange(new ChangeId("landed"), SimulationPayloads.toPayload(landed))),
-                0);
+                0,
+                null);
 
         SimulatedBuild build =
                 BuildModel.computeBuild(request, change -> SimulationPayloads.fromPayload(change.payload()));

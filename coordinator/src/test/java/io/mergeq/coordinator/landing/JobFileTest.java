@@ -1,0 +1,81 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.git.landing.JobFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobFileTest {
+    private static final String JOBS = "format: mergeq-jobs/1\njobs:\n  - {name: test, command: make}\n";
+
+    private final LandingFixture queue;
+
+    JobFileTest(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+    }
+
+    @Test
+    void passedChangeBehindAnEditNeedsTheNewJobs() throws IOException {
+        queue.submitChange("before", "x/file", "1");
+        submitJobs("\uFEFF" + JOBS.replace("\n", "\r\n"));
+        queue.submitChange("after", "z/file", "1");
+        queue.runBuilds("before", "edit", "after");
+
+        queue.runLander();
+        queue.assertLanded("before", "edit");
+
+        queue.fundBuild("after");
+        assertThat(queue.getView().getLedger().getJobRuns())
+                .extracting(run -> run.getSpec().job())
+                .containsExactly("test");
+        queue.runBuilds();
+        queue.runLander();
+        queue.assertLanded("before", "edit", "after");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'name: test, command: make', earlier job",
+        "'name: lint', command: is required",
+        "'name: lint, command: lint, label: [a]', unknown field",
+        "'name: lint, command: lint, targets: [//app/...]', prefix"
+    })
+    void failsChangeThatMakesTheFileInvalid(String fields, String expectedText) throws IOException {
+        submitJobs(JOBS + "  - {" + fields + "}\n");
+        queue.runBuilds("edit");
+        queue.runLander();
+
+        queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, JobFile.PATH + ":4");
+        queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, expectedText);
+    }
+
+    @Test
+    void nothingLandsWhileADirectPushLeavesTheFileInvalid() throws IOException {
+        queue.submitChange("change", "x/file", "1");
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS + "  - {name: lint}\n"));
+        queue.runStep();
+        queue.runBuilds("change");
+
+        assertThat(queue.runStep()).isEqualTo(Lander.StepResult.BACK_OFF);
+        assertThat(queue.getMainline().getRemoteError()).contains(JobFile.PATH + ":4");
+
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS));
+        queue.runLander();
+        queue.assertLanded();
+        queue.runBuilds("change");
+        queue.runLander();
+        queue.assertLanded("change");
+    }
+
+    private void submitJobs(String text) throws IOException {
+        queue.submitChange(queue.remote.createBranch("edit", Map.of(JobFile.PATH, text)), ChangeSpec.ALL_TARGETS, null);
+    }
+}

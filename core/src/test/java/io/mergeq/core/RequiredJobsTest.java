@@ -1,0 +1,244 @@
+package io.mergeq.core;
+
+import static io.mergeq.core.ledger.BuildResult.CANCELLED;
+import static io.mergeq.core.ledger.BuildResult.FAILED;
+import static io.mergeq.core.ledger.BuildResult.PASSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.core.attribution.AttributionCheck;
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.command.Rejection;
+import io.mergeq.core.event.QueueEvent;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildRecord;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.VerdictRules;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RequiredJobsTest {
+    private static final RequiredJob LINUX =
+            new RequiredJob("linux", "make", List.of("linux"), List.of("server", "app/*"));
+    private static final RequiredJob MACOS = new RequiredJob("macos", "make", List.of("macos"), List.of("app/*"));
+    private static final ChangeId APP = new ChangeId("app");
+
+    private final TestQueue queue = new TestQueue(8);
+    private final SessionId macosSession;
+
+    RequiredJobsTest() {
+        queue.applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(null, "tip", false, List.of(), false, List.of(), List.of()), 0));
+        requireJobs(LINUX, MACOS);
+        openSession("linux-1", 4, "linux");
+        macosSession = openSession("macos-1", 1, "macos");
+        queue.submitChange("app", "app/ui");
+        queue.submitChange("server", "server");
+    }
+
+    @Test
+    void buildPassesOnlyWithEveryJob() {
+        BuildSpec build = queue.fundPath("app");
+        assertThat(queue.getLedger().countChargedSlots()).isEqualTo(2);
+        assertThat(queue.createBuildRequest(getRun(build, "macos")).job()).isEqualTo(MACOS);
+        assertThat(getRun(build, "macos").workerName()).isEqualTo("macos-1");
+        queue.assertRejected(
+                new Command.FinishBuild(build.id(), build.session(), BuildReport.of(PASSED)),
+                Rejection.Reason.UNKNOWN_BUILD);
+
+        queue.finishBuild(getRun(build, "linux"), PASSED);
+        assertThat(listLandableChanges()).isEmpty();
+        assertThat(queue.getLedger().countChargedSlots()).isEqualTo(1);
+
+        queue.finishBuild(getRun(build, "macos"), PASSED);
+        assertThat(listLandableChanges()).containsExactly("app");
+    }
+
+    @Test
+    void firstFailureFinishesTheBuildAndCancelsTheOtherJobs() {
+        BuildSpec build = queue.fundPath("app");
+
+        queue.finishBuild(getRun(build, "macos"), FAILED);
+
+        assertThat(getLastRecord().result()).isEqualTo(FAILED);
+        assertThat(getLastRecord().spec().getWorkerKey()).isEqualTo("macos-1/macos");
+        assertThat(queue.findCancelReason(getRun(build, "linux"))).isEqualTo(CancelReason.OTHER_JOB_FAILED);
+        assertThat(queue.getLedger().countChargedSlots()).isEqualTo(1);
+        queue.finishBuild(getRun(build, "linux"), PASSED);
+        assertThat(getLastRecord().result()).isEqualTo(FAILED);
+        assertThat(queue.getLedger().countChargedSlots()).isZero();
+    }
+
+    @Test
+    void jobsBeyondTheBudgetRunInTurn() {
+        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        BuildSpec build = queue.fundPath("app");
+        for (String job : List.of("linux", "macos")) {
+            assertThat(queue.getLedger().getJobRuns()).hasSize(1);
+            queue.finishBuild(getRun(build, job), PASSED);
+        }
+        assertThat(listLandableChanges()).containsExactly("app");
+    }
+
+    @Test
+    void cancelledBuildDoesNotPassWithoutItsWaitingJob() {
+        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        BuildSpec build = queue.fundPath("app");
+        queue.applyCommand(new Command.PreemptBuild(build.id()));
+
+        queue.finishBuild(getRun(build, "linux"), PASSED);
+
+        assertThat(getLastRecord().result()).isEqualTo(CANCELLED);
+        assertThat(queue.getLedger().countChargedSlots()).isZero();
+    }
+
+    @Test
+    void oneBuildWaitsForABusyPlatformAndEndsWithItsCancelRequest() {
+        queue.fundPath("app");
+        BuildSpec waiting = queue.fundBuild("app", BuildKind.HEDGE);
+        queue.assertRejected(TestQueue.createFunding("app", BuildKind.HEDGE), Rejection.Reason.NO_FREE_SLOT);
+        queue.finishBuild(getRun(waiting, "linux"), PASSED);
+
+        queue.applyCommand(new Command.PreemptBuild(waiting.id()));
+
+        assertThat(getLastRecord().result()).isEqualTo(CANCELLED);
+    }
+
+    @Test
+    void platformWithoutWorkersBlocksOnlyItsChanges() {
+        queue.applyCommand(new Command.CloseSession(macosSession));
+        queue.openSession("earlier-release", 4);
+        requireJobs(LINUX, MACOS, new RequiredJob("lint", "lint", List.of(), List.of()));
+
+        queue.assertRejected(TestQueue.createFunding("app", BuildKind.SPECULATIVE), Rejection.Reason.NO_FREE_SLOT);
+        assertThat(getRun(queue.fundPath("server"), "lint").workerName()).isEqualTo("linux-1");
+    }
+
+    @Test
+    void changeWithoutAnApplicableJobRunsAll() {
+        queue.submitChange("docs", "docs");
+        queue.fundPath("docs");
+
+        assertThat(queue.getLedger().getJobRuns()).hasSize(2);
+    }
+
+    @Test
+    void shutdownOfAWorkerRepeatsOnlyItsJob() {
+        BuildSpec build = queue.fundPath("app");
+        queue.finishBuild(getRun(build, "linux"), PASSED);
+        queue.applyCommand(new Command.CloseSession(macosSession, 0L));
+        openSession("macos-2", 1, "macos");
+
+        queue.finishBuild(getRun(build, "macos"), PASSED);
+
+        assertThat(listLandableChanges()).containsExactly("app");
+    }
+
+    @Test
+    void passOfASessionThatLostItsLabelDoesNotCount() {
+        BuildSpec build = queue.fundPath("app");
+        queue.finishBuild(getRun(build, "linux"), PASSED);
+        queue.applyCommand(new Command.OpenSession(macosSession, "macos-1", 1));
+
+        queue.finishBuild(getRun(build, "macos"), PASSED);
+
+        assertThat(getLastRecord().state()).isEqualTo(BuildState.RUNNING);
+    }
+
+    @Test
+    void sessionOfRulesVersion2GetsItsLabelsAfterTheUpgrade() {
+        TestQueue upgraded = TestQueue.createWithRules(RulesVersion.V2);
+        Command opening = new Command.OpenSession(macosSession, "macos-1", 1, 0, List.of("macos"));
+        upgraded.applyCommand(opening);
+        assertThat(upgraded.getLedger().findSession(macosSession).labels()).isEmpty();
+
+        upgraded.applyCommand(new Command.RaiseRulesVersion(RulesVersion.V3));
+        upgraded.applyCommand(opening);
+
+        assertThat(upgraded.getLedger().findSession(macosSession).labels()).containsExactly("macos");
+    }
+
+    @Test
+    void editOfAJobDiscardsThePassesOfItsChanges() {
+        queue.fundPath("app");
+        queue.fundPath("server");
+        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), PASSED));
+        assertThat(listLandableChanges()).containsExactly("app", "server");
+
+        requireJobs(new RequiredJob("macos", "make test", MACOS.labels(), MACOS.targets()), LINUX);
+
+        assertThat(listLandableChanges()).containsExactly("server");
+    }
+
+    @Test
+    void onlyACheckOfTheFailedJobConfirmsAFailure() {
+        for (String checkedJob : List.of("linux", "macos")) {
+            assertThat(queue.findVerdict("app")).isNull();
+            if (checkedJob.equals("linux")) {
+                failMacosJob(queue.fundPath("app"));
+                failMacosJob(queue.fundPath("app"));
+                queue.failChange("app");
+            }
+            BuildSpec check = fundBuild(new AttributionCommand.FundCheck(
+                    AttributionCheck.Purpose.BASELINE,
+                    List.of("app/ui"),
+                    APP,
+                    new SessionId(checkedJob + "-1"),
+                    checkedJob));
+            queue.finishBuild(getRun(check, checkedJob), PASSED);
+            BuildSpec confirmation = fundBuild(new AttributionCommand.FundConfirmation(APP, macosSession, "macos"));
+            assertThat(queue.getLedger().getJobRuns()).hasSize(1);
+            failMacosJob(confirmation);
+        }
+
+        assertThat(((Verdict.Failed) queue.findVerdict("app")).message()).startsWith("job macos of build ");
+    }
+
+    private void failMacosJob(BuildSpec build) {
+        queue.finishBuild(getRun(build, "macos"), FAILED);
+        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), CANCELLED));
+    }
+
+    private BuildSpec fundBuild(Command command) {
+        return ((QueueEvent.BuildFunded) queue.applyCommand(command).get(0)).build();
+    }
+
+    private void requireJobs(RequiredJob... jobs) {
+        queue.applyCommand(new MainlineCommand.RequireJobs("tip", List.of(jobs)));
+    }
+
+    private SessionId openSession(String name, int slotCount, String label) {
+        queue.applyCommand(new Command.OpenSession(new SessionId(name), name, slotCount, 0, List.of(label)));
+        return new SessionId(name);
+    }
+
+    private BuildSpec getRun(BuildSpec build, String job) {
+        return queue.getLedger().getJobRuns().stream()
+                .map(Build::getSpec)
+                .filter(run -> build.id().equals(run.parent()) && job.equals(run.job()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private BuildRecord getLastRecord() {
+        List<BuildRecord> records = queue.getView().findPendingChange(APP).getBuildRecords();
+        return records.get(records.size() - 1);
+    }
+
+    private List<String> listLandableChanges() {
+        return VerdictRules.findLandableChanges(queue.getView(), 10).stream()
+                .map(PendingChange::toString)
+                .toList();
+    }
+}

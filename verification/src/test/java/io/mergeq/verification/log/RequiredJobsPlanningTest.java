@@ -1,0 +1,207 @@
+package io.mergeq.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.mergeq.api.events.LogEntry;
+import io.mergeq.api.events.LogEvent;
+import io.mergeq.api.mapping.TransitionConverter;
+import io.mergeq.core.QueueStateMachine;
+import io.mergeq.core.QueueView;
+import io.mergeq.core.Transition;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
+import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.BuildState;
+import io.mergeq.core.ledger.RequiredJob;
+import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.mainline.MainlineUpdate;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.ChangeSpec;
+import io.mergeq.core.queue.FinalState;
+import io.mergeq.core.queue.InMemoryChangeHistory;
+import io.mergeq.core.queue.Payload;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.planner.Planner;
+import io.mergeq.planner.Policy;
+import io.mergeq.planner.attribution.AttributingPlanner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The planner on a large Linux pool and a small macOS pool, in virtual time. Each change has a target of its own. */
+class RequiredJobsPlanningTest {
+    private static final long JOB_DURATION_MS = 60_000;
+
+    private final InMemoryChangeHistory history = new InMemoryChangeHistory();
+    private final QueueStateMachine machine = new QueueStateMachine(history);
+    private final QueueView queue = machine.getView();
+    private final TransitionConverter converter = new TransitionConverter();
+    private final List<LogEntry> log = new ArrayList<>();
+    private Planner planner = new AttributingPlanner(queue, Policy.DEFAULT.createPlanner(queue, List.of()));
+    private Predicate<BuildSpec> failingRuns = run -> false;
+    private long nowMs;
+
+    RequiredJobsPlanningTest() {
+        applyCommand(new Command.InitializeQueue(12));
+        applyCommand(new MainlineCommand.UpdateMainline(
+                new MainlineUpdate(null, "root", false, List.of(), false, List.of(), List.of()), 0));
+        applyCommand(new MainlineCommand.RequireJobs(
+                "root",
+                List.of(
+                        new RequiredJob("linux", "make", List.of("linux"), List.of("app*", "server*")),
+                        new RequiredJob("lint", "lint", List.of("linux"), List.of("server*")),
+                        new RequiredJob("macos", "make", List.of("macos"), List.of("app*", "ios*")))));
+        IntStream.range(0, 4).forEach(index -> openSession("linux", index, 4));
+    }
+
+    @AfterEach
+    void checkPromises() {
+        assertThat(findViolation(log)).isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void busyOrAbsentPlatformDoesNotDelayOtherChanges(Policy policy) {
+        planner = new AttributingPlanner(queue, policy.createPlanner(queue, List.of()));
+        submitChanges("app", 40);
+        submitChanges("server-a", 1);
+        runUntilFinal("server-a0");
+
+        openSession("macos", 0, 1);
+        submitChanges("server-b", 1);
+        runUntilFinal("server-b0");
+
+        assertThat(queue.getFinalCount(FinalState.LANDED)).isBetween(2L, 5L);
+    }
+
+    @Test
+    void backlogOnOneWorkerStarvesNeitherAVerdictNorAChangeOfOnlyItsPlatform() {
+        openSession("macos", 0, 1);
+        failingRuns =
+                run -> run.head().value().equals("app-defect0") && run.job().equals("macos");
+        submitChanges("app-defect", 1);
+        submitChanges("ios", 2);
+        submitChanges("app", 40);
+
+        assertThat(runUntilFinal("app-defect0")).isEqualTo(FinalState.FAILED);
+        assertThat(runUntilFinal("ios1")).isEqualTo(FinalState.LANDED);
+        assertThat(queue.getPendingChanges()).hasSizeGreaterThan(20);
+    }
+
+    @Test
+    void workerThatFailsOneJobIsQuarantinedForThatJobUntilItPassesIt() {
+        failingRuns = run -> run.getWorkerKey().equals("linux-1/lint");
+        submitChanges("server", 60);
+        IntStream.range(0, 60)
+                .forEach(index -> assertThat(runUntilFinal("server" + index)).isEqualTo(FinalState.LANDED));
+        assertThat(queue.getAttribution().getQuarantines()).containsOnlyKeys("linux-1/lint");
+        assertThat(queue.getLedger().hasActiveWorker("linux", "linux-1"::equals))
+                .isTrue();
+
+        failingRuns = run -> false;
+        runUntil(() -> queue.getAttribution().getQuarantines().isEmpty());
+    }
+
+    @Test
+    void mainlineThatIsBrokenOnOnePlatformFailsNoChange() {
+        openSession("macos", 0, 2);
+        failingRuns = run -> run.job().equals("macos");
+        submitChanges("app", 3);
+        runUntil(() -> queue.getMainline().getHeldChanges().size() == 3);
+
+        failingRuns = run -> false;
+        runUntil(() -> queue.getFinalCount(FinalState.LANDED) == 3);
+    }
+
+    @Test
+    void checkerFindsAMissingJobAndARunBeyondTheBudget() {
+        submitChanges("server", 20);
+        runUntilFinal("server19");
+
+        List<LogEntry> withoutPass = log.stream()
+                .map(entry -> entry.event() instanceof LogEvent.JobFinished job
+                                && job.job().equals("lint")
+                        ? new LogEntry(
+                                entry.timeS(),
+                                new LogEvent.JobFinished(job.run(), job.job(), job.build(), job.head(), "lost"))
+                        : entry)
+                .toList();
+        assertThat(findViolation(withoutPass).toString()).contains("has not passed the required job lint");
+        List<LogEntry> withSmallerBudget = new ArrayList<>(log);
+        withSmallerBudget.set(0, new LogEntry(0, new LogEvent.QueueInitialized(11)));
+        assertThat(findViolation(withSmallerBudget).toString()).containsPattern("run b\\d+ exceeds the budget");
+    }
+
+    private static Violation findViolation(List<LogEntry> entries) {
+        HistoryChecker checker = HistoryChecker.forCluster(0);
+        entries.forEach(checker::checkEntry);
+        return checker.getReport().violation();
+    }
+
+    private FinalState runUntilFinal(String id) {
+        runUntil(() -> history.findChange(new ChangeId(id)) != null);
+        return history.findChange(new ChangeId(id)).outcome().verdict().state();
+    }
+
+    private void runUntil(Supplier<Boolean> condition) {
+        for (; !condition.get(); nowMs += 1_000) {
+            assertThat(nowMs).isLessThan(200 * JOB_DURATION_MS);
+            List.copyOf(queue.getLedger().getJobRuns()).forEach(this::reportDueResult);
+            VerdictRules.findLandableChanges(queue, 1).forEach(change -> landChange(change.getId()));
+            for (int round = 0; round < 4; round++) {
+                planner.planRound(nowMs).forEach(this::applyCommand);
+            }
+        }
+    }
+
+    private void reportDueResult(Build run) {
+        BuildSpec spec = run.getSpec();
+        boolean isCancelling = run.getRecord().state() == BuildState.CANCELLING;
+        if (isCancelling || nowMs >= spec.fundedAtMs() + JOB_DURATION_MS) {
+            BuildResult result = failingRuns.test(spec) ? BuildResult.FAILED : BuildResult.PASSED;
+            applyCommand(new Command.FinishBuild(
+                    spec.id(), spec.session(), BuildReport.of(isCancelling ? BuildResult.CANCELLED : result)));
+        }
+    }
+
+    private void landChange(ChangeId id) {
+        applyCommand(new MainlineCommand.BeginLanding(new LandingIntent(
+                id.value(),
+                queue.getMainline().getCommit(),
+                "",
+                0,
+                List.of(new LandingIntent.Member(id, id.value())))));
+        applyCommand(new MainlineCommand.CompleteLanding(id.value()));
+    }
+
+    private void openSession(String label, int index, int slotCount) {
+        String name = label + "-" + index;
+        applyCommand(new Command.OpenSession(new SessionId(name), name, slotCount, 0, List.of(label)));
+    }
+
+    private void submitChanges(String prefix, int count) {
+        for (int index = 0; index < count; index++) {
+            ChangeSpec spec =
+                    new ChangeSpec(new ChangeId(prefix + index), "author", "", List.of(prefix + index), 1, null);
+            applyCommand(
+                    new Command.SubmitChange(new Submission(spec, new Payload("test/1", "", List.of()), "author", "")));
+        }
+    }
+
+    private void applyCommand(Command command) {
+        Transition transition = machine.applyCommand(nowMs, command);
+        log.addAll(converter.convertTransition(transition));
+        planner.observeTransition(transition);
+    }
+}
