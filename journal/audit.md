@@ -356,3 +356,17 @@ Each ran on 4 cores, half of what a cluster needs, and most shared them with oth
 | `fdd8411` | `dead-coordinator` with 5 coordinators, alone on 8 cores | Passes: ready after 3.9, 3.8 and 3.6 s |
 
 The planted bugs' edits each still match once, but were not run. Neither was most of the lease model, which is unchanged.
+
+## Details that the manual omits (release 0.4)
+
+| Scenario | What happens under concurrent clients |
+| --- | --- |
+| `crashes`, `partitions`, `five-coordinators` | Nodes are killed, paused and cut off, disks are erased and rolled back, and git mirrors are damaged |
+| `membership` | Coordinators restart beside a dead one, and are added, removed, replaced and lost, which starts a new epoch |
+| `restore` | Every coordinator loses its disk, and a backup is restored while an old worker runs |
+| `upgrade-from-0.2`, `upgrade-from-0.3` | A rolling upgrade from that release without a pause, with faults while the versions are mixed |
+| `incidents` | Workers fail their builds, all builds fail, and targets break without a push |
+| `urgency` | Changes often become urgent, and fixes must land during a pause |
+| `ci-jobs` | A CI system delays, drops, repeats and kills jobs, and workers use revoked tokens |
+| `pull-requests` | Valid, unapproved and withdrawn pull requests on Gitea, which must be on `PATH` |
+| `limits` | Requests reach and exceed the size limits, and the queue is often full |

@@ -45,3 +45,22 @@ claim first. A claim also needs a token that only the CI machines have.
 Pushing every running log to the coordinators would hold up to 8 GiB on each at a budget of 8,000, for logs that nobody reads.
 Instead a worker keeps an idle stream for each build to every coordinator, and answers reads from its own bounded file. A new message
 on the session stream would have reached only one coordinator, and would have queued a megabyte ahead of lease renewals.
+
+## Details that the manual omits (release 0.4)
+
+A job takes further builds until it has been idle for a minute (`--idle-timeout`) or is four hours old (`--max-age`). The CI system's
+own timeout must exceed that age by the build timeout. Give jobs a `--data-dir` that outlasts them, because it holds their mirrors and caches.
+
+The launch rate matters when the load rises: at 8 launches a minute, going from no jobs to 800 takes 100 minutes. With such a limit,
+let permanent workers cover the base load. Their free slots are used first.
+
+A job exits with status 0 whether its builds pass or fail. If the CI system runs a job twice, only the first run gets the build. A build
+counts against the budget from before its job is launched. The leader retries a failed launch, and running jobs survive a failover.
+
+While the CI system fails, builds go to the workers and jobs that are running:
+
+| Fault | What the leader does |
+| --- | --- |
+| A launch and its retry are refused | Cancels the builds without a job, and tries one launch at a time until one succeeds |
+| A build has waited for a tenth of `start_timeout`, and a permanent worker is idle | Moves the build to that worker |
+| No job has started for `start_timeout` | Withdraws all tickets, and launches one job at a time until one starts |

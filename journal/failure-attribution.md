@@ -74,3 +74,27 @@ The example's remaining loss is the length of one simulated check, for which eve
 
 A fixed rule, such as two passes after any failure, would also delay every change that flaked, and flakes cause half of the
 slowest landings. So the planner sets the number of passes with `RequirePasses`, and the state machine only enforces it.
+
+## Details that the manual omits (release 0.4)
+
+A worker is quarantined when it collects 5 points with no passed build in between. A failure counts 1 point and an infrastructure
+error 2, unless one defective change could explain it and an earlier one. A failure counts 2 more, once, if the build then passes on
+another worker. Where builds often fail on healthy workers too, the threshold rises to at most 15 points. A worker's shutdown counts nothing.
+
+The worker's recent failures then no longer count against any change, and it gets only checks, at least one a minute. The quarantine
+ends when a check passes or the worker restarts. Failures that no other worker has contradicted quarantine at most a third of the
+workers, and never the last one. A worker that runs only one build is never quarantined.
+
+An outage is a period in which far more of the builds that *started* failed than usual, on unrelated changes. mergeq also finds one
+that ended before its first build failed, as with timeouts, and one that fails only some builds. It takes 5 to 12 such failures
+that name no target, or more if those are common. Failures that name targets also need a failed check, and so do all failures if your
+builds never name a target.
+
+The queue keeps its order and its passes. It discards the outage's failures, with the event `failures_discarded`. If the outage spared
+no build, it also restarts the builds from that period that still run.
+
+`mergeq status` shows the outage until a later build passes, if it has hit most workers or two checks. If every build fails within a
+quarter of the usual duration, only checks start. Builds resume as soon as a check has run twice as long as the failed ones.
+
+After two average build durations, changes are built again, because one of them may be the fix. Those that fail are held, as on a
+broken mainline. A queue with few changes treats every outage that way.

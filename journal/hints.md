@@ -30,3 +30,17 @@ A later run completed all 24 trials on a cluster, with seed 1. The first hint wa
 In a pair, the first hint is the change that added the use, whether it is the earlier or the later one. The misses are declarations
 whose file or identifier several other changes edit too. Searching only removed lines should separate those, and is untried.
 Hints after the second are mostly wrong.
+
+## Details that the manual omits (release 0.4)
+
+The worker compares the first 200 locations with the head and the changes that the build assumes to land, and reports up to 8 of those
+changes as *hints*, in this order:
+
+1. Changes that wrote a named line.
+2. Changes that edited a rare identifier of a named line, or modified a file that is named without a line. Both find the declaration
+   that an error refers to.
+3. Changes that modified a named file, if the named line comes from the mainline.
+
+`mergeq explain` and the web page show the hints, and the event log has them as `hinted_changes`. The planner uses the first two to
+choose builds. They are never evidence for a verdict,
+so a wrong hint cannot fail or land a change. A change that landed before the build started is never a hint.

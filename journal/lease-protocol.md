@@ -25,3 +25,8 @@ session. The directory lock proves that the predecessor has exited. The file nam
 that a copy does not close the original's session; a cloned machine image with the same worker name defeats this. With all
 7 processes killed during a replay, the slowest acknowledgement took 6.1 s. 836 builds were lost against a budget of 800:
 the slots of the first closed session can be funded on dead sessions that are still open.
+
+## Details that the manual omits (release 0.4)
+
+A build whose dependencies have more than 8 MiB of payloads waits until enough of them have landed. The payload of a git change is
+only its branch name and a few commit ids.
