@@ -5,6 +5,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.verification.log.EventHandlers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators' event log, indexed by change and by build. A cursor is the number of an event, counted from 1. */
@@ -74,6 +76,8 @@ public final class EventIndex {
     private final Map<ChangeState, List<Long>> cursorsByNewState = new EnumMap<>(ChangeState.class);
     private final NavigableMap<Long, Restore> restoresByTimeMs = new TreeMap<>();
     private final Map<String, Long> closingTimesMsBySession = new HashMap<>();
+    private final Consumer<LogEvent> dispatcher = createDispatcher();
+    private LogEntry lastEntry = new LogEntry(0, new LogEvent.Unknown());
     private long lastBuildNumber;
     private long lastCursor;
     private int budget;
@@ -86,42 +90,62 @@ public final class EventIndex {
 
     void addEntry(LogEntry entry) {
         lastCursor++;
-        LogEvent event = entry.event();
-        if (event instanceof LogEvent.QueueInitialized initialized) {
-            budget = initialized.budget();
-        } else if (event instanceof LogEvent.BudgetChanged changed) {
-            budget = changed.budget();
-        } else if (event instanceof LogEvent.SessionOpened opened
-                && SessionId.PREVIOUS_EPOCH.value().equals(opened.session())) {
-            restoresByTimeMs.put(getTimeMs(entry), new Restore(lastCursor, getTimeMs(entry), lastBuildNumber));
-        } else if (event instanceof LogEvent.SessionClosed closed) {
-            closingTimesMsBySession.put(closed.session(), getTimeMs(entry));
-        } else if (event instanceof LogEvent.ChangeAccepted accepted) {
-            changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
-            getCursors(ChangeState.PENDING).add(lastCursor);
-        } else if (event instanceof LogEvent.ChangeLanded landed) {
-            resolveChange(landed.change(), ChangeState.LANDED, entry);
-        } else if (event instanceof LogEvent.ChangeFailed failed) {
-            resolveChange(failed.change(), ChangeState.FAILED, entry);
-        } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
-            resolveChange(cancelled.change(), ChangeState.CANCELLED, entry);
-        } else if (event instanceof LogEvent.BuildFunded funded) {
-            lastBuildNumber = parseBuildNumber(funded.build());
-            builds.put(funded.build(), new BuildEvents(funded, lastCursor, getTimeMs(entry), budget));
-        } else if (event instanceof LogEvent.BuildCancelRequested request) {
-            recordCancelRequest(request.build(), request.reason(), entry);
-        } else if (event instanceof LogEvent.BuildFinished finished) {
-            recordRelease(finished.build(), finished.result(), entry);
-        } else if (event instanceof LogEvent.JobStarted started) {
-            addRun(started, entry);
-        } else if (event instanceof LogEvent.JobCancelRequested request) {
-            recordCancelRequest(request.run(), request.reason(), entry);
-        } else if (event instanceof LogEvent.JobFinished finished) {
-            recordRelease(finished.run(), finished.result(), entry);
-            if (finished.result().equals("passed")) {
-                passedRunsByBuild.put(finished.build(), finished.run());
-            }
-        }
+        lastEntry = entry;
+        dispatcher.accept(entry.event());
+    }
+
+    private Consumer<LogEvent> createDispatcher() {
+        return new EventHandlers()
+                .addHandler(LogEvent.QueueInitialized.class, initialized -> budget = initialized.budget())
+                .addHandler(LogEvent.BudgetChanged.class, changed -> budget = changed.budget())
+                .addHandler(LogEvent.SessionOpened.class, opened -> {
+                    if (SessionId.PREVIOUS_EPOCH.value().equals(opened.session())) {
+                        restoresByTimeMs.put(
+                                getTimeMs(lastEntry), new Restore(lastCursor, getTimeMs(lastEntry), lastBuildNumber));
+                    }
+                })
+                .addHandler(
+                        LogEvent.SessionClosed.class,
+                        closed -> closingTimesMsBySession.put(closed.session(), getTimeMs(lastEntry)))
+                .addHandler(LogEvent.ChangeAccepted.class, accepted -> {
+                    changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
+                    getCursors(ChangeState.PENDING).add(lastCursor);
+                })
+                .addHandler(LogEvent.ChangeLanded.class, landed -> resolveChange(landed.change(), ChangeState.LANDED))
+                .addHandler(LogEvent.ChangeFailed.class, failed -> resolveChange(failed.change(), ChangeState.FAILED))
+                .addHandler(
+                        LogEvent.ChangeCancelled.class,
+                        cancelled -> resolveChange(cancelled.change(), ChangeState.CANCELLED))
+                .addHandler(LogEvent.BuildFunded.class, funded -> {
+                    lastBuildNumber = parseBuildNumber(funded.build());
+                    builds.put(funded.build(), new BuildEvents(funded, lastCursor, getTimeMs(lastEntry), budget));
+                })
+                .addHandler(
+                        LogEvent.BuildCancelRequested.class,
+                        request -> recordCancelRequest(request.build(), request.reason()))
+                .addHandler(
+                        LogEvent.BuildFinished.class, finished -> recordRelease(finished.build(), finished.result()))
+                .addHandler(LogEvent.JobStarted.class, this::addRun)
+                .addHandler(
+                        LogEvent.JobCancelRequested.class,
+                        request -> recordCancelRequest(request.run(), request.reason()))
+                .addHandler(LogEvent.JobFinished.class, finished -> {
+                    recordRelease(finished.run(), finished.result());
+                    if (finished.result().equals("passed")) {
+                        passedRunsByBuild.put(finished.build(), finished.run());
+                    }
+                })
+                .buildDispatcher(
+                        LogEvent.ChangeMoved.class,
+                        LogEvent.ChangeHeld.class,
+                        LogEvent.ChangeReleased.class,
+                        LogEvent.BuildsInvalidated.class,
+                        LogEvent.FailuresDiscarded.class,
+                        LogEvent.PassesRequired.class,
+                        LogEvent.JobsRequired.class,
+                        LogEvent.MainlineUpdated.class,
+                        LogEvent.LandingBegun.class,
+                        LogEvent.LandingAbandoned.class);
     }
 
     /** Returns an id under which a worker has run the tree of the passed {@code build}. */
@@ -130,7 +154,7 @@ public final class EventIndex {
     }
 
     /** The first run replaces its build, which no worker knows. */
-    private void addRun(LogEvent.JobStarted run, LogEntry entry) {
+    private void addRun(LogEvent.JobStarted run) {
         Optional.ofNullable(builds.remove(run.build()))
                 .ifPresent(build -> buildsWithJobs.put(run.build(), build.funding));
         LogEvent.BuildFunded build = buildsWithJobs.get(run.build());
@@ -143,25 +167,25 @@ public final class EventIndex {
                     build.assumesNotLanded(),
                     run.session(),
                     run.worker());
-            BuildEvents events = new BuildEvents(funding, lastCursor, getTimeMs(entry), budget);
+            BuildEvents events = new BuildEvents(funding, lastCursor, getTimeMs(lastEntry), budget);
             events.job = run.job();
             builds.put(run.run(), events);
             lastBuildNumber = parseBuildNumber(run.run());
         }
     }
 
-    private void recordCancelRequest(String id, @Nullable String reason, LogEntry entry) {
+    private void recordCancelRequest(String id, @Nullable String reason) {
         findBuild(id).ifPresent(build -> {
             build.cancelCursor = lastCursor;
-            build.cancelledAtMs = getTimeMs(entry);
+            build.cancelledAtMs = getTimeMs(lastEntry);
             build.cancelReason = reason;
         });
     }
 
-    private void recordRelease(String id, String result, LogEntry entry) {
+    private void recordRelease(String id, String result) {
         findBuild(id).ifPresent(build -> {
             build.releasedCursor = lastCursor;
-            build.releasedAtMs = getTimeMs(entry);
+            build.releasedAtMs = getTimeMs(lastEntry);
             build.result = result;
         });
     }
@@ -215,11 +239,11 @@ public final class EventIndex {
         return Math.abs(Collections.binarySearch(getCursors(state), cursor) + 1);
     }
 
-    private void resolveChange(String id, ChangeState state, LogEntry entry) {
+    private void resolveChange(String id, ChangeState state) {
         ChangeEvents change = getChange(id);
         change.finalCursor = lastCursor;
         change.state = state;
-        change.verdict = entry;
+        change.verdict = lastEntry;
         getCursors(state).add(lastCursor);
     }
 

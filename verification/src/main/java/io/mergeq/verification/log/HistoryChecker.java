@@ -26,6 +26,7 @@ public final class HistoryChecker {
     private final LogState state = new LogState();
     private final List<PromiseCheck> checks = new ArrayList<>();
     private final @Nullable GroundTruth truth;
+    private final Consumer<LogEvent> dispatcher = createDispatcher();
     private long eventCount;
     private boolean isLogEnded;
     private @Nullable Violation violation;
@@ -76,56 +77,78 @@ public final class HistoryChecker {
         if (!runChecks(check -> check.onEvent(event))) {
             return;
         }
-        if (event instanceof LogEvent.ChangeAccepted accepted) {
-            acceptChange(accepted);
-        } else if (event instanceof LogEvent.BuildFunded funded) {
-            fundBuild(funded);
-        } else if (event instanceof LogEvent.BuildCancelRequested request) {
-            LoggedBuild build = state.getChargedBuild(request.build());
-            runChecks(check -> check.onCancelRequested(build));
-            state.requestCancel(build);
-        } else if (event instanceof LogEvent.BuildFinished finished) {
-            finishBuild(finished);
-        } else if (event instanceof LogEvent.JobsRequired required) {
-            state.jobs.requiredJobs = required.jobs();
-        } else if (event instanceof LogEvent.JobStarted started) {
-            state.startRun(started);
-        } else if (event instanceof LogEvent.JobCancelRequested request) {
-            state.stopRun(request.run(), /* hasPassed= */ false);
-        } else if (event instanceof LogEvent.JobFinished finished) {
-            state.stopRun(finished.run(), finished.result().equals("passed"));
-            state.releaseRun(finished.run());
-        } else if (event instanceof LogEvent.ChangeLanded landed) {
-            resolveChange(
-                    landed.change(),
-                    FinalState.LANDED,
-                    (check, change) -> check.onChangeLanded(change, landed.build()));
-        } else if (event instanceof LogEvent.ChangeFailed failed) {
-            resolveChange(
-                    failed.change(),
-                    FinalState.FAILED,
-                    (check, change) -> check.onChangeFailed(change, failed.reason()));
-        } else if (event instanceof LogEvent.ChangeCancelled cancelled) {
-            resolveChange(cancelled.change(), FinalState.CANCELLED, (check, change) -> {});
-        } else if (event instanceof LogEvent.ChangeHeld held && state.heldChangeIds.add(held.change())) {
-            resolveChange(held.change(), FinalState.CANCELLED, (check, change) -> {});
-        } else if (event instanceof LogEvent.ChangeMoved moved) {
-            state.moveChange(
-                    state.getChange(moved.change()), moved.before() == null ? null : state.getChange(moved.before()));
-            runChecks(PromiseCheck::afterMove);
-        } else if (event instanceof LogEvent.ChangeReleased released) {
-            state.releaseChange(released.change(), released.targets());
-        } else if (event instanceof LogEvent.BuildsInvalidated invalidated) {
-            state.invalidateBuilds(state.getChange(invalidated.change()));
-        } else if (event instanceof LogEvent.FailuresDiscarded discarded) {
-            state.getChange(discarded.change())
-                    .finishedBuilds
-                    .removeIf(build -> discarded.builds().contains(build.id));
-        } else if (event instanceof LogEvent.PassesRequired required) {
-            state.getChange(required.change()).requiredPassCount = required.passCount();
-        } else if (event instanceof LogEvent.MainlineUpdated updated) {
-            state.invalidateAffectedBuilds(updated.targets());
-        }
+        dispatcher.accept(event);
+    }
+
+    /** Applies each event to the state. The ignored types concern only a single check, which sees every event. */
+    private Consumer<LogEvent> createDispatcher() {
+        return new EventHandlers()
+                .addHandler(LogEvent.ChangeAccepted.class, this::acceptChange)
+                .addHandler(LogEvent.BuildFunded.class, this::fundBuild)
+                .addHandler(LogEvent.BuildCancelRequested.class, request -> {
+                    LoggedBuild build = state.getChargedBuild(request.build());
+                    runChecks(check -> check.onCancelRequested(build));
+                    state.requestCancel(build);
+                })
+                .addHandler(LogEvent.BuildFinished.class, this::finishBuild)
+                .addHandler(LogEvent.JobsRequired.class, required -> state.jobs.requiredJobs = required.jobs())
+                .addHandler(LogEvent.JobStarted.class, state::startRun)
+                .addHandler(
+                        LogEvent.JobCancelRequested.class,
+                        request -> state.stopRun(request.run(), /* hasPassed= */ false))
+                .addHandler(LogEvent.JobFinished.class, finished -> {
+                    state.stopRun(finished.run(), finished.result().equals("passed"));
+                    state.releaseRun(finished.run());
+                })
+                .addHandler(
+                        LogEvent.ChangeLanded.class,
+                        landed -> resolveChange(
+                                landed.change(),
+                                FinalState.LANDED,
+                                (check, change) -> check.onChangeLanded(change, landed.build())))
+                .addHandler(
+                        LogEvent.ChangeFailed.class,
+                        failed -> resolveChange(
+                                failed.change(),
+                                FinalState.FAILED,
+                                (check, change) -> check.onChangeFailed(change, failed.reason())))
+                .addHandler(
+                        LogEvent.ChangeCancelled.class,
+                        cancelled -> resolveChange(cancelled.change(), FinalState.CANCELLED, (check, change) -> {}))
+                .addHandler(LogEvent.ChangeHeld.class, held -> {
+                    if (state.heldChangeIds.add(held.change())) {
+                        resolveChange(held.change(), FinalState.CANCELLED, (check, change) -> {});
+                    }
+                })
+                .addHandler(LogEvent.ChangeMoved.class, moved -> {
+                    state.moveChange(
+                            state.getChange(moved.change()),
+                            moved.before() == null ? null : state.getChange(moved.before()));
+                    runChecks(PromiseCheck::afterMove);
+                })
+                .addHandler(
+                        LogEvent.ChangeReleased.class,
+                        released -> state.releaseChange(released.change(), released.targets()))
+                .addHandler(
+                        LogEvent.BuildsInvalidated.class,
+                        invalidated -> state.invalidateBuilds(state.getChange(invalidated.change())))
+                .addHandler(
+                        LogEvent.FailuresDiscarded.class,
+                        discarded -> state.getChange(discarded.change())
+                                .finishedBuilds
+                                .removeIf(build -> discarded.builds().contains(build.id)))
+                .addHandler(
+                        LogEvent.PassesRequired.class,
+                        required -> state.getChange(required.change()).requiredPassCount = required.passCount())
+                .addHandler(
+                        LogEvent.MainlineUpdated.class, updated -> state.invalidateAffectedBuilds(updated.targets()))
+                .buildDispatcher(
+                        LogEvent.QueueInitialized.class,
+                        LogEvent.BudgetChanged.class,
+                        LogEvent.SessionOpened.class,
+                        LogEvent.SessionClosed.class,
+                        LogEvent.LandingBegun.class,
+                        LogEvent.LandingAbandoned.class);
     }
 
     /** Checks that every change is final and every slot is released, and returns the result for the whole log. */
