@@ -178,15 +178,15 @@ class ChangeApplierTest {
         String text = "first\n" + "unchanged\n".repeat(10) + "last\n";
         remote.pushToMainline(Map.of(path, text));
         List<BuildRequest.TreeChange> changes = new ArrayList<>();
-        for (String id : List.of("culprit", "innocent", "head")) {
+        for (String id : List.of("conflicting", "unrelated", "head")) {
             GitChange change =
-                    remote.createBranch(id, Map.of(path, text.replace(id.equals("innocent") ? "last" : "first", id)));
+                    remote.createBranch(id, Map.of(path, text.replace(id.equals("unrelated") ? "last" : "first", id)));
             changes.add(new BuildRequest.TreeChange(new ChangeId(id), change.toPayload()));
         }
 
         ApplyResult result = new ChangeApplier(mirror).applyChanges(remote.resolveRevision("main"), changes, 0);
 
-        assertThat(result.failure().message()).isEqualTo("merge conflict in " + path + " with change culprit");
+        assertThat(result.failure().message()).isEqualTo("merge conflict in " + path + " with change conflicting");
     }
 
     private String applyChange(GitChange change) throws IOException {

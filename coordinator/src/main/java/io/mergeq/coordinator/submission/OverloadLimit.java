@@ -3,7 +3,7 @@ package io.mergeq.coordinator.submission;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the pending changes of a cluster whose planner has fallen behind. Each further change would make every build more
+ * Limits the pending changes of a cluster whose planner lags. Each further change would make every build more
  * expensive to plan and to start, until the cluster did nothing but accept changes.
  *
  * <p>While the planner is behind, the queue gets only one change for each slot. Afterwards its length may grow at a bounded

@@ -52,6 +52,11 @@ public record BuildReport(
         return new BuildReport(result, List.of(), "");
     }
 
+    /** Returns whether this is {@link #WORKER_SHUTDOWN} or its stored form, which only the message identifies. */
+    public boolean isWorkerShutdown() {
+        return message.equals(WORKER_SHUTDOWN.message);
+    }
+
     public BuildReport withHints(List<ChangeId> hints) {
         return new BuildReport(result, failedTargets, message, mergeFailure, hints);
     }

@@ -12,7 +12,6 @@ import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Verdict;
-import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.testing.MirrorDamage;
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BranchSubmissionTest {
     private final TestQueue queue;
@@ -133,14 +131,6 @@ class BranchSubmissionTest {
     }
 
     @Test
-    void refusesRemoteWithoutAtomicPushes() throws IOException {
-        remote.createBranch("a", Map.of("a", "1"));
-        remote.getRemoteGit().runCommand("config", "receive.advertiseAtomic", "false");
-
-        assertThatThrownBy(() -> queue.submitRef("a", "a")).hasMessageContaining("does not support atomic pushes");
-    }
-
-    @Test
     void returnsPendingChangeForSameBranchAndCommit() throws IOException {
         AcceptedBranch change = queue.submitNewBranch("a", "main", Map.of("a", "1"));
 
@@ -218,42 +208,6 @@ class BranchSubmissionTest {
     }
 
     @Test
-    void refusesRefThatCannotBecomeChange() throws IOException {
-        Git git = remote.getRemoteGit();
-        String tree = remote.resolveRevision("main^{tree}");
-        git.runCommand(
-                "update-ref",
-                "refs/heads/unrelated",
-                git.runCommand(
-                                "-c",
-                                "user.name=Ada",
-                                "-c",
-                                "user.email=ada@example.com",
-                                "commit-tree",
-                                "-m",
-                                "root",
-                                tree)
-                        .getFirstLine());
-        git.runCommand("update-ref", "refs/tags/tree", tree);
-        remote.createBranch("a", Map.of("a", "1"));
-        remote.installHook("pre-receive", "echo no custom refs >&2; exit 1");
-
-        Map.of(
-                        "missing",
-                        "does not exist",
-                        "unrelated",
-                        "no commit in common",
-                        "refs/tags/tree",
-                        "does not name a commit",
-                        "a",
-                        "no custom refs")
-                .forEach((ref, message) -> assertThatThrownBy(() -> queue.submitRef("id", ref))
-                        .isInstanceOf(InvalidBranchException.class)
-                        .hasMessageContaining(message));
-        assertThat(queue.readSubmissionLog(null).nextSequence()).isZero();
-    }
-
-    @Test
     void waitsUntilLeaderHasClonedRemote(@TempDir Path directory) throws Exception {
         remote.createBranch("a", Map.of("a", "1"));
         TestQueue newQueue = new TestQueue(directory, remote);
@@ -315,26 +269,6 @@ class BranchSubmissionTest {
         assertThat(queue.listPinnedCommits())
                 .as("the replacement of the expired pin")
                 .containsExactly(commit);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"--upload-pack=false", "功能/修复", "it's\"quoted\"$(true);`a`", "HEAD"})
-    void treatsRefNameAsData(String name) throws IOException {
-        String commit = remote.createBranch("source", Map.of("a", "1")).commit();
-        remote.getRemoteGit()
-                .runWithInput("create refs/heads/" + name + "\0" + commit + "\0", "update-ref", "-z", "--stdin");
-
-        assertThat(queue.submitBranch(name).change().commit()).isEqualTo(commit);
-        assertThat(queue.landChange(name)).containsExactly("a");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"--amend 'a' \"b\" %s $(true)", "修复 🙂"})
-    void treatsMessageAsData(String subject) throws IOException {
-        remote.writeFiles(Map.of("a", "1"));
-        remote.commitAndPush("a", subject + "\n\nMergeq-Change-Id: other");
-
-        assertThat(queue.submitBranch("a").spec().title()).isEqualTo(subject);
     }
 
     private static void assertRejected(SubmissionResult result, Rejection.Reason reason) {

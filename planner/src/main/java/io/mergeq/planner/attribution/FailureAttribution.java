@@ -112,7 +112,7 @@ public final class FailureAttribution {
         BuildRecord record = build.getRecord();
         boolean isWorkerError = record.result() == BuildResult.LOST
                 && record.cancelReason() == null
-                && !report.message().equals(BuildReport.WORKER_SHUTDOWN.message())
+                && !report.isWorkerShutdown()
                 && queue.getLedger().findSession(record.spec().session()) != null;
         BuildFailure failure = isWorkerError || BuildFailure.hasFailedCommand(build) ? BuildFailure.of(build) : null;
         monitors.forEach(monitor -> monitor.observeResult(build, failure));

@@ -31,7 +31,7 @@ final class OutageMonitor implements Monitor {
     /** A pause ends late by about twice the duration of a failure, so it pays only if failures are this much shorter than passes. */
     private static final int MIN_PAUSE_DURATION_RATIO = 4;
 
-    /** While only some builds fail, a change that fails this often is more likely defective than unlucky. */
+    /** While only some builds fail, this many failures of one change are more likely due to a defect. */
     private static final int MAX_PARTIAL_DISCARDS = 8;
 
     private final QueueView queue;

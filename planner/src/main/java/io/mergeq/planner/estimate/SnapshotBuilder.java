@@ -32,10 +32,7 @@ final class SnapshotBuilder {
 
     private final QueueView queue;
     private final Map<PendingChange, Selection> selections = new HashMap<>();
-    private final Map<ChangeId, Integer> indexes = new HashMap<>();
-    /** The same as {@link #indexes}, for lookups that need not load and hash an id. */
     private final IdentityHashMap<PendingChange, Integer> indexesByChange = new IdentityHashMap<>();
-
     private final List<Node> nodes = new ArrayList<>();
 
     /** The latest dependencies of a change, which tend to resolve last. */
@@ -55,7 +52,6 @@ final class SnapshotBuilder {
             }
             Selection selection = selections.get(change);
             if (selection != null) {
-                indexes.put(change.getId(), nodes.size());
                 indexesByChange.put(change, nodes.size());
                 nodes.add(createNode(change, selection, Math.max(0, backlogCount)));
             }
@@ -64,7 +60,9 @@ final class SnapshotBuilder {
             }
         }
         int slotCount = Math.min(ledger.getBudget(), ledger.getChargedBuilds().size() + ledger.getFreeSlotCount());
-        return new DependencySnapshot(List.copyOf(nodes), Collections.unmodifiableMap(indexes), slotCount);
+        Map<ChangeId, Integer> indexesById = new HashMap<>();
+        indexesByChange.forEach((change, index) -> indexesById.put(change.getId(), index));
+        return new DependencySnapshot(List.copyOf(nodes), Collections.unmodifiableMap(indexesById), slotCount);
     }
 
     private void selectChanges(List<PendingChange> heads) {

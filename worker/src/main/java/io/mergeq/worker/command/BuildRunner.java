@@ -120,7 +120,7 @@ final class BuildRunner {
         }
         BuildReport report =
                 applied.addRestorationMessage(request, buildCommit(request, workspace, applied, targets, control, log));
-        // A named target would blame the head, although a diverged dependency may have broken it.
+        // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
         return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }
 
