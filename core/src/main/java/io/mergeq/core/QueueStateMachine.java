@@ -7,6 +7,7 @@ import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
 import io.mergeq.core.command.CommandVisitor;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -242,7 +243,7 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
-        public void visit(Command.Control control) throws CommandRejectedException {
+        public void visit(Control control) throws CommandRejectedException {
             controls.applyControl(control);
         }
     }

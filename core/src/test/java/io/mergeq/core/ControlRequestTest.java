@@ -3,14 +3,15 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.queue.ControlState;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import org.junit.jupiter.api.Test;
 
 class ControlRequestTest {
-    private static final Command.Control PAUSE = new Command.PauseLanding("incident", "ada");
-    private static final Command.Control RESUME = new Command.ResumeLanding("ada");
+    private static final Control PAUSE = new Control.PauseLanding("incident", "ada");
+    private static final Control RESUME = new Control.ResumeLanding("ada");
 
     private QueueStateMachine queue = new QueueStateMachine(new InMemoryChangeHistory());
 
@@ -32,8 +33,8 @@ class ControlRequestTest {
         applyControl(RESUME, 0);
 
         assertStale(applyControl(PAUSE, 0));
-        assertThat(applyControl(new Command.SetBudget(5, "bo"), 0).rejection()).isNull();
-        assertStale(applyControl(new Command.SetBudget(9, "ada"), 1));
+        assertThat(applyControl(new Control.SetBudget(5, "bo"), 0).rejection()).isNull();
+        assertStale(applyControl(new Control.SetBudget(9, "ada"), 1));
         assertThat(queue.getView().getLandingPause()).isNull();
         assertThat(queue.getView().getLedger().getBudget()).isEqualTo(5);
     }
@@ -41,7 +42,7 @@ class ControlRequestTest {
     @Test
     void rejectsVersionsOutsideTheRetainedRange() {
         for (int version = 0; version <= ControlState.MAX_REQUEST_COUNT; version++) {
-            applyControl(new Command.SetBudget(version, "ada"), version);
+            applyControl(new Control.SetBudget(version, "ada"), version);
         }
 
         assertStale(applyControl(PAUSE, 0));
@@ -49,7 +50,7 @@ class ControlRequestTest {
         assertThat(applyControl(PAUSE, 1).rejection()).isNull();
     }
 
-    private Transition applyControl(Command.Control control, long observedVersion) {
+    private Transition applyControl(Control control, long observedVersion) {
         return queue.applyCommand(0, new Command.ApplyControl(control, observedVersion));
     }
 

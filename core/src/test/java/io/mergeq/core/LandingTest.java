@@ -2,7 +2,7 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
@@ -116,12 +116,12 @@ class LandingTest {
 
     @Test
     void pauseDefersLandingUntilResume() {
-        queue.applyCommand(new Command.PauseLanding("release", "admin"));
+        queue.applyCommand(new Control.PauseLanding("release", "admin"));
         queue.finishBuild(queue.fundPath("b"), BuildResult.PASSED);
         queue.finishBuild(queue.fundPath("a"), BuildResult.PASSED);
         assertThat(queue.getView().getFinalCount(FinalState.LANDED)).isZero();
 
-        queue.applyCommand(new Command.ResumeLanding("admin"));
+        queue.applyCommand(new Control.ResumeLanding("admin"));
         assertThat(queue.getView().getFinalCount(FinalState.LANDED)).isEqualTo(2);
     }
 }

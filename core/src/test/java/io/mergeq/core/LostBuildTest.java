@@ -3,6 +3,7 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -31,7 +32,7 @@ class LostBuildTest {
     void workersThatGetNoBuildsDoNotPreventTheFailure() {
         queue.openSession("second", 1);
         queue.openSession("drained", 1);
-        queue.applyCommand(new Command.SetWorkerDrained("drained", true, "admin"));
+        queue.applyCommand(new Control.SetWorkerDrained("drained", true, "admin"));
         queue.applyCommand(new Command.SetSessionSuspected(queue.openSession("suspected", 1), true));
         loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
         assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);

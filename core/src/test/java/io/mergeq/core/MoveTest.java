@@ -2,7 +2,7 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
@@ -106,12 +106,12 @@ class MoveTest {
 
     @Test
     void pauseCanLetOnlyUrgentChangesLand() {
-        queue.applyCommand(new Command.PauseLanding("incident", "admin"));
+        queue.applyCommand(new Control.PauseLanding("incident", "admin"));
         setUrgent("fix", true);
         Stream.of("fix", "a").forEach(id -> queue.finishBuild(queue.fundPath(id), BuildResult.PASSED));
         assertThat(queue.findVerdict("fix")).isNull();
 
-        queue.applyCommand(new Command.PauseLanding("incident", "admin", true));
+        queue.applyCommand(new Control.PauseLanding("incident", "admin", true));
         assertThat(queue.getView().getPendingChanges()).hasToString("[a, b]");
         setUrgent("a", true);
         assertThat(queue.getView().getPendingChanges()).hasToString("[b]");
@@ -132,11 +132,11 @@ class MoveTest {
 
         setUrgent("third", true);
         assertThat(queue.getView().getPendingChanges()).hasToString("[a, b, fix, third, later]");
-        queue.applyCommand(new Command.PauseLanding("incident", "admin", true));
+        queue.applyCommand(new Control.PauseLanding("incident", "admin", true));
         queue.landChange("third");
     }
 
     private List<QueueEvent> setUrgent(String id, boolean urgent) {
-        return queue.applyCommand(new Command.SetChangeUrgent(new ChangeId(id), urgent, "admin"));
+        return queue.applyCommand(new Control.SetChangeUrgent(new ChangeId(id), urgent, "admin"));
     }
 }

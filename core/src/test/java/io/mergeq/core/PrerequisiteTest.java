@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.mainline.HoldReason;
@@ -54,7 +55,7 @@ class PrerequisiteTest {
     @Test
     void urgentChangeLosesItsUrgencyAndWaits() {
         queue.applyCommand(HOLD);
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("head"), true, "admin"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("head"), true, "admin"));
 
         failHead("u");
         assertThat(getHead().isUrgent()).isFalse();

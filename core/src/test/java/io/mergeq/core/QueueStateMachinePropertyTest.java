@@ -6,6 +6,7 @@ import io.mergeq.core.attribution.AttributionCheck.Purpose;
 import io.mergeq.core.attribution.Fault;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -104,8 +105,8 @@ class QueueStateMachinePropertyTest {
         ledger.getSessions().forEach(session -> applyCommand.accept(new Command.CloseSession(session.id())));
         SessionId session = new SessionId("healthy");
         applyCommand.accept(new Command.OpenSession(session, "healthy", 1));
-        applyCommand.accept(new Command.SetBudget(1, "admin"));
-        applyCommand.accept(new Command.ResumeLanding("admin"));
+        applyCommand.accept(new Control.SetBudget(1, "admin"));
+        applyCommand.accept(new Control.ResumeLanding("admin"));
         for (int round = 0;
                 round < MAX_FINAL_ROUNDS
                         && !(queue.getPendingAndHeldChanges().isEmpty()

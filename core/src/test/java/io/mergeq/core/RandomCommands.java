@@ -5,6 +5,7 @@ import io.mergeq.core.attribution.AttributionView;
 import io.mergeq.core.attribution.Outage;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
@@ -57,13 +58,13 @@ final class RandomCommands {
             case 2 -> new Command.PreemptBuild(generateReport().build());
             case 3 -> new Command.SetSessionSuspected(session, random.nextInt(3) == 0);
             case 4 -> new Command.CloseSession(session);
-            case 5 -> new Command.SetBudget(random.nextInt(-1, 20), "admin");
+            case 5 -> new Control.SetBudget(random.nextInt(-1, 20), "admin");
             case 6, 7 ->
                 random.nextInt(6) == 0
-                        ? new Command.PauseLanding("reason", "admin")
-                        : new Command.ResumeLanding("admin");
-            case 8 -> new Command.SetWorkerDrained(workerName, random.nextInt(3) == 0, "admin");
-            case 9 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
+                        ? new Control.PauseLanding("reason", "admin")
+                        : new Control.ResumeLanding("admin");
+            case 8 -> new Control.SetWorkerDrained(workerName, random.nextInt(3) == 0, "admin");
+            case 9 -> new Control.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
             default -> new Command.OpenSession(session, workerName, random.nextInt(7));
         };
     }
@@ -71,8 +72,8 @@ final class RandomCommands {
     private Command generateVersion2Command() {
         return switch (random.nextInt(28)) {
             case 24, 25, 26, 27 -> new Command.RequirePasses(chooseChange(), random.nextInt(1, 4));
-            case 0 -> new Command.PauseLanding("reason", "admin", true);
-            case 1, 2, 3, 4, 5, 6 -> new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
+            case 0 -> new Control.PauseLanding("reason", "admin", true);
+            case 1, 2, 3, 4, 5, 6 -> new Control.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin");
             case 7, 8, 9, 10, 11, 12 -> new Command.FundBuild(chooseChange(), BuildKind.HEDGE, List.of());
             default ->
                 Command.FundBuild.createProbe(

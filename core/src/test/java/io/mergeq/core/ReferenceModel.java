@@ -2,7 +2,7 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
@@ -95,17 +95,17 @@ final class ReferenceModel {
         }
     }
 
-    private void applyControl(Command.Control control) {
-        if (control instanceof Command.SetBudget changed) {
+    private void applyControl(Control control) {
+        if (control instanceof Control.SetBudget changed) {
             budget = changed.budget();
-        } else if (control instanceof Command.SetChangeUrgent urgency) {
+        } else if (control instanceof Control.SetChangeUrgent urgency) {
             urgentChanges.remove(urgency.change());
             if (urgency.urgent()) {
                 urgentChanges.add(urgency.change());
             }
-        } else if (control instanceof Command.PauseLanding || control instanceof Command.ResumeLanding) {
-            paused = control instanceof Command.PauseLanding;
-            pauseAllowsUrgent = control instanceof Command.PauseLanding pause && pause.allowUrgent();
+        } else if (control instanceof Control.PauseLanding || control instanceof Control.ResumeLanding) {
+            paused = control instanceof Control.PauseLanding;
+            pauseAllowsUrgent = control instanceof Control.PauseLanding pause && pause.allowUrgent();
         }
     }
 

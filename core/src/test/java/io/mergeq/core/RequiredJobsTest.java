@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
@@ -82,7 +83,7 @@ class RequiredJobsTest {
 
     @Test
     void jobsBeyondTheBudgetRunInTurn() {
-        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        queue.applyCommand(new Control.SetBudget(1, "admin"));
         BuildSpec build = queue.fundPath("app");
         for (String job : List.of("linux", "macos")) {
             assertThat(queue.getLedger().getJobRuns()).hasSize(1);
@@ -93,7 +94,7 @@ class RequiredJobsTest {
 
     @Test
     void cancelledBuildDoesNotPassWithoutItsWaitingJob() {
-        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        queue.applyCommand(new Control.SetBudget(1, "admin"));
         BuildSpec build = queue.fundPath("app");
         queue.applyCommand(new Command.PreemptBuild(build.id()));
 

@@ -3,6 +3,7 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
@@ -44,7 +45,7 @@ class SlotLedgerTest {
         queue.openSession("worker", 10);
         BuildSpec first = queue.fundPath("a");
         BuildSpec second = queue.fundPath("b");
-        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        queue.applyCommand(new Control.SetBudget(1, "admin"));
         assertThat(queue.getLedger().getEffectiveBudget()).isEqualTo(2);
 
         queue.finishBuild(first, BuildResult.PASSED);
@@ -57,7 +58,7 @@ class SlotLedgerTest {
     @Test
     void budgetIgnoresRepeatedInitializationAndRejectsNegativeValues() {
         assertThat(queue.applyCommand(new Command.InitializeQueue(9))).isEmpty();
-        queue.assertRejected(new Command.SetBudget(-1, "admin"), Rejection.Reason.INVALID_ARGUMENT);
+        queue.assertRejected(new Control.SetBudget(-1, "admin"), Rejection.Reason.INVALID_ARGUMENT);
         assertThat(queue.getLedger().getBudget()).isEqualTo(2);
     }
 
@@ -98,12 +99,12 @@ class SlotLedgerTest {
     void drainedWorkerKeepsItsBuildsAndGetsNoneInAnySession() {
         queue.openSession("worker", 10);
         BuildSpec build = queue.fundPath("a");
-        queue.applyCommand(new Command.SetWorkerDrained("worker", true, "admin"));
+        queue.applyCommand(new Control.SetWorkerDrained("worker", true, "admin"));
         queue.openSession("worker", 10);
         assertThat(queue.findCancelReason(build)).isNull();
         assertNoFreeSlot();
 
-        queue.applyCommand(new Command.SetWorkerDrained("worker", false, "admin"));
+        queue.applyCommand(new Control.SetWorkerDrained("worker", false, "admin"));
         assertThat(queue.getLedger().getFreeSlotCount()).isEqualTo(1);
     }
 

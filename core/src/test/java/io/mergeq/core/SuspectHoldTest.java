@@ -3,6 +3,7 @@ package io.mergeq.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildResult;
@@ -131,7 +132,7 @@ class SuspectHoldTest {
     void urgencyInItsStackEndsAndPreventsTheHold() {
         queue.applyCommand(createHold("suspect"));
 
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("child"), true, "admin"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("child"), true, "admin"));
 
         assertThat(findHoldReason("suspect")).isNull();
         assertThat(queue.getDependencies("child")).containsExactly("suspect");

@@ -1,7 +1,7 @@
 package io.mergeq.planner;
 
 import io.mergeq.core.Transition;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.AttributionEventVisitor;
 import io.mergeq.core.event.MainlineEvent;
@@ -50,7 +50,7 @@ public final class QueueEventDispatcher implements QueueEventVisitor, MainlineEv
 
     @Override
     public void visit(QueueEvent.ControlApplied event) {
-        if (event.control() instanceof Command.SetChangeUrgent urgency) {
+        if (event.control() instanceof Control.SetChangeUrgent urgency) {
             observer.observeUpdate(urgency.change());
         }
     }

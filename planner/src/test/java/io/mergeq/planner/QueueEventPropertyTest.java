@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildResult;
@@ -59,9 +60,9 @@ class QueueEventPropertyTest {
             queue.submitStackedChange(id, chooseElement(pending).toString(), chooseElement(TARGETS));
         } else if (choice < 34) {
             queue.applyCommand(
-                    new Command.SetChangeUrgent(chooseElement(pending).getId(), true, "admin"));
+                    new Control.SetChangeUrgent(chooseElement(pending).getId(), true, "admin"));
         } else if (choice < 38) {
-            queue.applyCommand(new Command.SetChangeUrgent(pending.get(0).getId(), false, "admin"));
+            queue.applyCommand(new Control.SetChangeUrgent(pending.get(0).getId(), false, "admin"));
         } else if (choice < 42) {
             queue.applyCommand(new Command.CancelChange(chooseElement(pending).getId(), "admin", true));
         } else if (choice < 43) {

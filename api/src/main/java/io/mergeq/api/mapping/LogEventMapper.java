@@ -3,7 +3,7 @@ package io.mergeq.api.mapping;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.events.LogEntry;
 import io.mergeq.api.events.LogEvent;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates log events from the state machine's events. */
-public final class LogEventMapper implements QueueEventVisitor, Command.Control.Visitor<RuntimeException> {
+public final class LogEventMapper implements QueueEventVisitor, Control.Visitor<RuntimeException> {
     private final SequenceIndex index;
     private @Nullable LogEvent result;
 
@@ -127,7 +127,7 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
     }
 
     @Override
-    public void visit(Command.SetBudget changed) {
+    public void visit(Control.SetBudget changed) {
         result = new LogEvent.BudgetChanged(changed.budget(), changed.actor());
     }
 
@@ -150,17 +150,17 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
     }
 
     @Override
-    public void visit(Command.PauseLanding paused) {
+    public void visit(Control.PauseLanding paused) {
         result = new LogEvent.LandingPaused(paused.reason(), paused.actor(), paused.allowUrgent() ? true : null);
     }
 
     @Override
-    public void visit(Command.ResumeLanding resumed) {
+    public void visit(Control.ResumeLanding resumed) {
         result = new LogEvent.LandingResumed(resumed.actor());
     }
 
     @Override
-    public void visit(Command.SetWorkerDrained changed) {
+    public void visit(Control.SetWorkerDrained changed) {
         result = new LogEvent.WorkerDrainChanged(changed.workerName(), changed.drained(), changed.actor());
     }
 
@@ -170,7 +170,7 @@ public final class LogEventMapper implements QueueEventVisitor, Command.Control.
     }
 
     @Override
-    public void visit(Command.SetChangeUrgent changed) {
+    public void visit(Control.SetChangeUrgent changed) {
         result = new LogEvent.UrgencyChanged(changed.change().value(), changed.urgent(), changed.actor());
     }
 

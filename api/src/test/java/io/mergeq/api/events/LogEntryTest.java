@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.mergeq.api.mapping.LogEventMapper;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildCompletion;
@@ -85,10 +85,10 @@ class LogEntryTest {
             new QueueEvent.SessionOpened(SESSION),
             new QueueEvent.SessionSuspicionChanged(SESSION),
             new QueueEvent.SessionClosed(SESSION),
-            new QueueEvent.ControlApplied(new Command.SetBudget(9, "admin")),
-            new QueueEvent.ControlApplied(new Command.PauseLanding("release", "admin", false)),
-            new QueueEvent.ControlApplied(new Command.ResumeLanding("admin")),
-            new QueueEvent.ControlApplied(new Command.PauseLanding("incident", "admin", true)),
+            new QueueEvent.ControlApplied(new Control.SetBudget(9, "admin")),
+            new QueueEvent.ControlApplied(new Control.PauseLanding("release", "admin", false)),
+            new QueueEvent.ControlApplied(new Control.ResumeLanding("admin")),
+            new QueueEvent.ControlApplied(new Control.PauseLanding("incident", "admin", true)),
             new QueueEvent.ChangeMoved(CHANGE.id(), CHANGE.parent()),
             new MainlineEvent.MainlineUpdated(
                     new MainlineUpdate("c0", "c1", true, List.of("t"), false, MEMBERS, List.of())),
@@ -99,8 +99,8 @@ class LogEntryTest {
             new MainlineEvent.BuildsInvalidated(CHANGE.id()),
             new MainlineEvent.ChangeHeld(CHANGE.id(), HoldReason.MAINLINE_BROKEN),
             new MainlineEvent.ChangeReleased(CHANGE.id(), 2, List.of("t")),
-            new QueueEvent.ControlApplied(new Command.SetWorkerDrained("w", true, "admin")),
-            new QueueEvent.ControlApplied(new Command.SetChangeUrgent(CHANGE.id(), true, "admin")));
+            new QueueEvent.ControlApplied(new Control.SetWorkerDrained("w", true, "admin")),
+            new QueueEvent.ControlApplied(new Control.SetChangeUrgent(CHANGE.id(), true, "admin")));
 
     @Test
     void roundTripsEveryQueueEvent() throws IOException {

@@ -3,6 +3,7 @@ package io.mergeq.benchmarks.planner;
 import io.mergeq.core.QueueSnapshot;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -43,7 +44,7 @@ public final class SharedTargetBenchmark implements Runnable {
     public void run() {
         machine.applyCommand(0, new Command.InitializeQueue(1));
         machine.applyCommand(0, new Command.OpenSession(SESSION, "worker", 1));
-        machine.applyCommand(0, new Command.PauseLanding("benchmark", "admin"));
+        machine.applyCommand(0, new Control.PauseLanding("benchmark", "admin"));
         Random random = new Random(1);
         List<ChangeId> omittedIds = new ArrayList<>();
         for (int index = 0; index < pendingCount; index++) {
@@ -59,10 +60,10 @@ public final class SharedTargetBenchmark implements Runnable {
         QueueSnapshot snapshot = times.measureStep("snapshot", machine::createSnapshot);
         times.measureStep("restore", () -> QueueStateMachine.restoreSnapshot(snapshot, history));
         ChangeId lastId = submitAndBuildChange(pendingCount, omittedIds);
-        applyCommand("move", new Command.SetChangeUrgent(lastId, true, "admin"));
-        applyCommand("move", new Command.SetChangeUrgent(lastId, false, "admin"));
+        applyCommand("move", new Control.SetChangeUrgent(lastId, true, "admin"));
+        applyCommand("move", new Control.SetChangeUrgent(lastId, false, "admin"));
         omittedIds.forEach(id -> applyCommand("cancel", new Command.CancelChange(id, "admin", true)));
-        applyCommand("land-all", new Command.ResumeLanding("admin"));
+        applyCommand("land-all", new Control.ResumeLanding("admin"));
 
         times.printSummary(pendingCount + "-pending");
         System.out.printf(

@@ -4,6 +4,7 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.coordinator.control.EpochCommands;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.io.Closeable;
@@ -41,7 +42,7 @@ public final class RestoredQueue implements Closeable {
             // The pause directly follows StartEpoch, because a finished build can land a change.
             commands.add(
                     1,
-                    new Command.PauseLanding(
+                    new Control.PauseLanding(
                             "restored from a backup; cancel again what was cancelled after the backup, then resume",
                             "restore"));
             store.applyEntry(new CommandBatch(nowMs, commands), transition -> {});

@@ -14,6 +14,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.coordinator.storage.Page;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,31 +25,31 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     void registerRoutes(ApiRouter router) {
         addControl(router, ControlEndpoint.PAUSE, call -> {
             PauseRequest request = call.readBody(PauseRequest.class);
-            return new Command.PauseLanding(
+            return new Control.PauseLanding(
                     request.reason(), call.getUserName(), Boolean.TRUE.equals(request.allowUrgent()));
         });
-        addControl(router, ControlEndpoint.RESUME, call -> new Command.ResumeLanding(call.getUserName()));
+        addControl(router, ControlEndpoint.RESUME, call -> new Control.ResumeLanding(call.getUserName()));
         addControl(
                 router,
                 ControlEndpoint.BUDGET,
-                call -> new Command.SetBudget(call.readBody(BudgetRequest.class).budget(), call.getUserName()));
+                call -> new Control.SetBudget(call.readBody(BudgetRequest.class).budget(), call.getUserName()));
         addControl(
                 router,
                 ControlEndpoint.DRAIN,
-                call -> new Command.SetWorkerDrained(call.getWorkerName(), true, call.getUserName()));
+                call -> new Control.SetWorkerDrained(call.getWorkerName(), true, call.getUserName()));
         addControl(
                 router,
                 ControlEndpoint.UNDRAIN,
-                call -> new Command.SetWorkerDrained(call.getWorkerName(), false, call.getUserName()));
+                call -> new Control.SetWorkerDrained(call.getWorkerName(), false, call.getUserName()));
         addControl(
                 router,
                 ControlEndpoint.URGENCY,
-                call -> new Command.SetChangeUrgent(
+                call -> new Control.SetChangeUrgent(
                         call.getChangeId(), call.readBody(UrgencyRequest.class).urgent(), call.getUserName()));
         router.addRead("/v1/controls", this::listControls);
     }
 
-    private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Command.Control> parser) {
+    private void addControl(ApiRouter router, ControlEndpoint endpoint, Function<ApiCall, Control> parser) {
         router.addPost(endpoint.path, call -> {
             if (!call.isAdministrator()) {
                 throw new ApiException(
@@ -60,7 +61,7 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
         });
     }
 
-    private QueueSummary applyControl(Command.Control control, @Nullable Long observedVersion) {
+    private QueueSummary applyControl(Control control, @Nullable Long observedVersion) {
         if (observedVersion == null && !isSafeToDelay(control)) {
             throw ApiException.forField(
                     "control_version",
@@ -72,9 +73,9 @@ record ControlRoutes(QueueService service, QueueRoutes queueRoutes) {
     }
 
     /** These controls only stop work, so they stay a single request. */
-    private static boolean isSafeToDelay(Command.Control control) {
-        return (control instanceof Command.PauseLanding pause && !pause.allowUrgent())
-                || (control instanceof Command.SetWorkerDrained drain && drain.drained());
+    private static boolean isSafeToDelay(Control control) {
+        return (control instanceof Control.PauseLanding pause && !pause.allowUrgent())
+                || (control instanceof Control.SetWorkerDrained drain && drain.drained());
     }
 
     private ControlPage listControls(ApiCall call) {

@@ -18,6 +18,7 @@ import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.queue.ChangeId;
@@ -120,7 +121,7 @@ record ReplicatedPullRequestQueue(
                     return controls;
                 }
                 if (logged.event() instanceof QueueEvent.ControlApplied applied
-                        && applied.control() instanceof Command.SetChangeUrgent control
+                        && applied.control() instanceof Control.SetChangeUrgent control
                         && control.change().equals(id)) {
                     controls.add(new UrgencyControl(control.urgent(), control.actor()));
                 }
@@ -132,7 +133,7 @@ record ReplicatedPullRequestQueue(
 
     @Override
     public void applyUrgencyControl(ChangeId id, UrgencyControl control) {
-        service.executeCommand(new Command.SetChangeUrgent(id, control.urgent(), control.actor()))
+        service.executeCommand(new Control.SetChangeUrgent(id, control.urgent(), control.actor()))
                 .join();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.InMemoryChangeHistory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MockClock;
@@ -26,7 +27,7 @@ class CommandMetricsTest {
         metrics.bindTo(registry);
         QueueStateMachine machine = new QueueStateMachine(new InMemoryChangeHistory());
         List<Command> commands = List.of(
-                new Command.InitializeQueue(1), new Command.SetBudget(2, "admin"), new Command.SetBudget(3, "admin"));
+                new Command.InitializeQueue(1), new Control.SetBudget(2, "admin"), new Control.SetBudget(3, "admin"));
 
         Consumer<Transition> observer = metrics.timeCommands(commands, transition -> clock.add(Duration.ofMillis(1)));
         for (Command command : commands) {

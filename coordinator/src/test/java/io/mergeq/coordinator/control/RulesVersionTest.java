@@ -8,6 +8,7 @@ import io.mergeq.coordinator.routing.PeerService;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.protocol.storage.CommandBatch;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +50,7 @@ class RulesVersionTest {
         submitAndCompareDigests(cluster, "first");
         cluster.stores
                 .get("b")
-                .applyEntry(new CommandBatch(0, List.of(new Command.SetBudget(1, "nobody"))), transition -> {});
+                .applyEntry(new CommandBatch(0, List.of(new Control.SetBudget(1, "nobody"))), transition -> {});
 
         assertThatThrownBy(() -> submitAndCompareDigests(cluster, "second"))
                 .hasMessageContaining("on a majority of the coordinators");

@@ -13,6 +13,7 @@ import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -97,17 +98,17 @@ class ExplanationRoutesTest {
     }
 
     @Test
-    void blamesTheBudgetOnlyWhileNoSlotIsFree() {
+    void reportsTheBudgetAsTheCauseOnlyWhileNoSlotIsFree() {
         openSession();
         submitChange("a", "x");
         submitChange("b", "x");
         server.service.applyCommand(new Command.FundBuild(new ChangeId("a"), BuildKind.SPECULATIVE, List.of()));
         assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.DEPENDENCIES);
 
-        server.service.applyCommand(new Command.SetBudget(1, "admin"));
+        server.service.applyCommand(new Control.SetBudget(1, "admin"));
         assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.BUDGET);
 
-        server.service.applyCommand(new Command.SetWorkerDrained("worker", true, "admin"));
+        server.service.applyCommand(new Control.SetWorkerDrained("worker", true, "admin"));
         assertThat(explainChange("b").waitReason()).isEqualTo(WaitReason.NO_CAPACITY);
     }
 

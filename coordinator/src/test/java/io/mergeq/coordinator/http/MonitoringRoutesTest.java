@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -72,7 +73,7 @@ class MonitoringRoutesTest {
         server.service.applyCommand(new Command.FundBuild(new ChangeId("secret-b"), BuildKind.SPECULATIVE, List.of()));
         server.service.applyCommand(
                 new Command.FinishBuild(new BuildId(1), session, BuildReport.of(BuildResult.PASSED)));
-        server.service.applyCommand(new Command.SetBudget(0, "secret-user"));
+        server.service.applyCommand(new Control.SetBudget(0, "secret-user"));
 
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(() -> assertThat(

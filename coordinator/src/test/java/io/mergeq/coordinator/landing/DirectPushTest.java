@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.mainline.HoldReason;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
@@ -163,7 +164,7 @@ class DirectPushTest {
         String removedCommit = pushDirectly("x/removed", "one");
         queue.submitChange("editor", "x/removed", "two");
         queue.runBuilds("affected", "other", "editor");
-        queue.applyCommand(new Command.PauseLanding("", "admin"));
+        queue.applyCommand(new Control.PauseLanding("", "admin"));
         moveMainline("main~1");
         assertThat(queue.getMainline().getLastRewrite().oldCommit()).isEqualTo(removedCommit);
         assertThat(queue.getChange("affected").getHoldReason()).isEqualTo(HoldReason.MAINLINE_REWRITTEN);
@@ -180,7 +181,7 @@ class DirectPushTest {
 
         moveMainline(removedCommit);
         queue.runBuilds("affected", "editor");
-        queue.applyCommand(new Command.ResumeLanding("admin"));
+        queue.applyCommand(new Control.ResumeLanding("admin"));
         queue.runLander();
         queue.assertLanded("other", "affected", "editor");
     }

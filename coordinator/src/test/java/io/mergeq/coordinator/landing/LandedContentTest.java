@@ -2,7 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
@@ -97,7 +97,7 @@ class LandedContentTest {
         branches.submitNewBranch("edit", "main", Map.of("x/file", "1"));
         String graph = LandingFixture.TARGETS.replace("[z/]", "[z/], dependencies: [x]");
         branches.submitNewBranch("edge", "main", Map.of(TargetAnalyzer.TARGETS_FILE, graph));
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("edge"), true, "ada"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("edge"), true, "ada"));
 
         branches.buildAndLand("edge", "edit");
 
@@ -114,7 +114,7 @@ class LandedContentTest {
         }
         queue.runBuilds("c");
         if (operation.equals("move")) {
-            queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("b"), true, "ada"));
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("b"), true, "ada"));
         } else {
             queue.holdAndRelease("a");
             queue.holdAndRelease("c");
@@ -267,7 +267,7 @@ class LandedContentTest {
         } else {
             branches.pushEdit("revert", "main", "rm", "x/feature");
             branches.submitBranch("revert");
-            queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("revert"), true, "ada"));
+            queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("revert"), true, "ada"));
             branches.buildAndLand("revert");
         }
     }

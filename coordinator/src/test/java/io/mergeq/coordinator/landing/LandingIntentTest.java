@@ -3,7 +3,7 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.mainline.LandingIntent;
@@ -147,7 +147,7 @@ class LandingIntentTest {
         new Thread(latePush).start();
         Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(remoteDirectory.resolve("blocked")));
 
-        queue.applyCommand(new Command.PauseLanding("release", "admin"));
+        queue.applyCommand(new Control.PauseLanding("release", "admin"));
         queue.runLander();
         assertThat(queue.cancelChange("b")).isNull();
         Files.delete(remoteDirectory.resolve("blocked"));
@@ -155,7 +155,7 @@ class LandingIntentTest {
         queue.assertLanded();
 
         queue.remote.installHook("pre-receive", "");
-        queue.applyCommand(new Command.ResumeLanding("admin"));
+        queue.applyCommand(new Control.ResumeLanding("admin"));
         queue.runLander();
         queue.assertLanded("a");
     }

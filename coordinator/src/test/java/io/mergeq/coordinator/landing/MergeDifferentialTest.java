@@ -2,7 +2,7 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
@@ -90,7 +90,7 @@ class MergeDifferentialTest {
         createFiles();
         for (int round = 0; round < REORDERING_ROUND_COUNT; round++) {
             // The limit on moves does not apply during a pause.
-            queue.applyCommand(new Command.PauseLanding("reordering", "ada", false));
+            queue.applyCommand(new Control.PauseLanding("reordering", "ada", false));
             List<String> submitted = new ArrayList<>();
             for (int index = 0; index < REORDERED_CHANGE_COUNT; index++) {
                 String branch = "c" + round + "-" + index;
@@ -105,7 +105,7 @@ class MergeDifferentialTest {
                 buildChangesWithoutPass();
                 reorderChange(random);
             }
-            queue.applyCommand(new Command.ResumeLanding("ada"));
+            queue.applyCommand(new Control.ResumeLanding("ada"));
             resolveChanges(submitted);
         }
         assertThat(remote.listLandedChangeIds()).hasSizeGreaterThan(REORDERING_ROUND_COUNT);
@@ -134,7 +134,7 @@ class MergeDifferentialTest {
         if (random.nextInt(3) == 0) {
             queue.holdAndRelease(change.getId().value());
         } else {
-            queue.applyCommand(new Command.SetChangeUrgent(change.getId(), !change.isUrgent(), "ada"));
+            queue.applyCommand(new Control.SetChangeUrgent(change.getId(), !change.isUrgent(), "ada"));
         }
     }
 

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.landing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UrgentLandingTest {
-    private static final Command URGENCY = new Command.SetChangeUrgent(new ChangeId("fix"), true, "admin");
+    private static final Command URGENCY = new Control.SetChangeUrgent(new ChangeId("fix"), true, "admin");
 
     private LandingFixture queue;
 
@@ -27,13 +28,13 @@ class UrgentLandingTest {
 
     @Test
     void onlyUrgentChangeLandsDuringPause() throws IOException {
-        queue.applyCommand(new Command.PauseLanding("incident", "admin", true));
+        queue.applyCommand(new Control.PauseLanding("incident", "admin", true));
         queue.applyCommand(URGENCY);
         queue.runBuilds("fix", "a", "b");
         queue.runLander();
         queue.assertLanded("fix");
 
-        queue.applyCommand(new Command.ResumeLanding("admin"));
+        queue.applyCommand(new Control.ResumeLanding("admin"));
         queue.runLander();
         queue.assertLanded("fix", "a", "b");
     }

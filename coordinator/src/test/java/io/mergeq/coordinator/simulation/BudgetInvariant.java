@@ -3,7 +3,7 @@ package io.mergeq.coordinator.simulation;
 import static com.google.common.base.Verify.verify;
 
 import io.mergeq.core.Transition;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 
 /** P3: the builds that run on workers never exceed the budget, and each of them holds a committed slot. */
@@ -21,7 +21,7 @@ final class BudgetInvariant implements Invariant {
         if (event instanceof QueueEvent.QueueInitialized initialized) {
             requestedBudget = initialized.budget();
         } else if (event instanceof QueueEvent.ControlApplied applied
-                && applied.control() instanceof Command.SetBudget changed) {
+                && applied.control() instanceof Control.SetBudget changed) {
             requestedBudget = changed.budget();
         }
     }

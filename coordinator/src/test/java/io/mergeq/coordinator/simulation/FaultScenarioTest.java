@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.SlotLedger;
@@ -61,7 +62,7 @@ class FaultScenarioTest {
     void commandForwardedToAPausedLeaderFailsAtTheLeaderChange() {
         QueueService follower = getFollower().controller.getQueueService();
         cluster.getLeader().getProcess().pause(10_000);
-        var result = follower.executeCommand(new Command.SetBudget(1, "operator"));
+        var result = follower.executeCommand(new Control.SetBudget(1, "operator"));
         environment.advanceTime(10);
         cluster.consensus.electLeader();
         environment.advanceTime(1_000);
@@ -76,7 +77,7 @@ class FaultScenarioTest {
         faults.blockLinks(100_000, (source, destination) -> source.equals(worker) && !destination.equals(follower));
         environment.advanceTime(10_000);
         follower.log.stallApply(100_000);
-        client.executeCommand(new Command.SetBudget(1, "operator"));
+        client.executeCommand(new Control.SetBudget(1, "operator"));
         environment.advanceTime(12_000);
 
         assertThat(cluster.monitor.getCommittedView().getLedger().getSessions())
@@ -153,11 +154,11 @@ class FaultScenarioTest {
         String healthyName = cluster.addWorker(8).getProcess().hostName;
         environment.advanceTime(300);
         for (int index = 0; index < 10; index++) {
-            client.executeCommand(new Command.SetWorkerDrained(healthyName, false, "operator"));
+            client.executeCommand(new Control.SetWorkerDrained(healthyName, false, "operator"));
             environment.advanceTime(100);
             submitChange(new ChangeId("short-" + index), 0.01);
             environment.advanceTime(250);
-            client.executeCommand(new Command.SetWorkerDrained(healthyName, true, "operator"));
+            client.executeCommand(new Control.SetWorkerDrained(healthyName, true, "operator"));
             environment.advanceTime(100);
             findLongBuildWorker().ifPresent(fault);
             environment.advanceTime(250);

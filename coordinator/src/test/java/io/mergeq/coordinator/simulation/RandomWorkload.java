@@ -5,6 +5,7 @@ import io.mergeq.api.simulation.SimulationEnvironment;
 import io.mergeq.api.simulation.SimulationSpec;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,14 +44,14 @@ final class RandomWorkload {
     void resetControls() {
         QueueView queue = cluster.monitor.getCommittedView();
         if (queue.getLandingPause() != null) {
-            client.executeCommand(new Command.ResumeLanding(OPERATOR));
+            client.executeCommand(new Control.ResumeLanding(OPERATOR));
         }
         if (queue.getLedger().getBudget() == 0) {
-            client.executeCommand(new Command.SetBudget(MAX_BUDGET, OPERATOR));
+            client.executeCommand(new Control.SetBudget(MAX_BUDGET, OPERATOR));
         }
         queue.getLedger()
                 .getDrainedWorkers()
-                .forEach(name -> client.executeCommand(new Command.SetWorkerDrained(name, false, OPERATOR)));
+                .forEach(name -> client.executeCommand(new Control.SetWorkerDrained(name, false, OPERATOR)));
     }
 
     private void scheduleRepeatedly(int count, long durationMs, Runnable request) {
@@ -86,12 +87,12 @@ final class RandomWorkload {
 
     private Command drawControl() {
         return switch (environment.random.nextInt(5)) {
-            case 0 -> new Command.PauseLanding("test", OPERATOR);
+            case 0 -> new Control.PauseLanding("test", OPERATOR);
             case 1 ->
-                new Command.SetWorkerDrained(
+                new Control.SetWorkerDrained(
                         environment.drawElement(cluster.workers).getProcess().hostName, true, OPERATOR);
-            case 2 -> new Command.SetChangeUrgent(drawRecentChange(), true, OPERATOR);
-            default -> new Command.SetBudget(environment.random.nextInt(MAX_BUDGET + 1), OPERATOR);
+            case 2 -> new Control.SetChangeUrgent(drawRecentChange(), true, OPERATOR);
+            default -> new Control.SetBudget(environment.random.nextInt(MAX_BUDGET + 1), OPERATOR);
         };
     }
 }

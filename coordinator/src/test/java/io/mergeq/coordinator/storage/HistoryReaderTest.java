@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.Transition;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeOutcome;
 import io.mergeq.core.queue.FinalState;
@@ -103,8 +103,8 @@ class HistoryReaderTest {
             assertThat(oldestPage.items())
                     .extracting(LoggedEvent::event)
                     .containsExactly(
-                            new QueueEvent.ControlApplied(new Command.ResumeLanding("admin")),
-                            new QueueEvent.ControlApplied(new Command.PauseLanding("release", "admin", false)));
+                            new QueueEvent.ControlApplied(new Control.ResumeLanding("admin")),
+                            new QueueEvent.ControlApplied(new Control.PauseLanding("release", "admin", false)));
             assertThat(oldestPage.nextCursor()).isNull();
         }
     }

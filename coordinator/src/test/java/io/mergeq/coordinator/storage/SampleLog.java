@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -41,9 +42,9 @@ final class SampleLog {
                 case 0 -> {
                     appendEntry(
                             entries,
-                            new Command.PauseLanding("release", "admin"),
+                            new Control.PauseLanding("release", "admin"),
                             createReport(build, BuildResult.PASSED));
-                    appendEntry(entries, new Command.PreemptBuild(hedge), new Command.ResumeLanding("admin"));
+                    appendEntry(entries, new Command.PreemptBuild(hedge), new Control.ResumeLanding("admin"));
                     appendEntry(entries, createReport(hedge, BuildResult.CANCELLED));
                 }
                 case 1 -> {
@@ -61,9 +62,9 @@ final class SampleLog {
         }
         appendEntry(
                 entries,
-                new Command.SetBudget(4, "admin"),
-                new Command.SetChangeUrgent(createId(changeCount), true, "admin"),
-                new Command.SetWorkerDrained("worker-1", true, "admin"),
+                new Control.SetBudget(4, "admin"),
+                new Control.SetChangeUrgent(createId(changeCount), true, "admin"),
+                new Control.SetWorkerDrained("worker-1", true, "admin"),
                 new Command.SetSessionSuspected(SESSION, true));
         appendEntry(entries, new Command.CloseSession(SESSION));
         return entries;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildSpec;
@@ -36,7 +37,7 @@ class StoredAssumptionsTest {
             assertThat(expectedIds).isNotEmpty();
             applyCommand(store, new Command.RaiseRulesVersion(RulesVersion.V2));
             applyCommand(store, new Command.OpenSession(new SessionId("new"), "new-worker", 100));
-            applyCommand(store, new Command.SetBudget(100, "admin"));
+            applyCommand(store, new Control.SetBudget(100, "admin"));
             IntStream.range(0, CHANGE_COUNT).forEach(index -> expectedIds.add(submitChange(store, "new-" + index)));
             applyCommand(store, new Command.FundBuild(submitChange(store, "head"), BuildKind.SPECULATIVE, List.of()));
             store.prepareSnapshot().writeTo(directory.resolve("saved"));

@@ -8,6 +8,7 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
@@ -66,7 +67,7 @@ class PendingChangeLimitTest {
         service.planningDelayMs = OverloadLimit.MAX_PLANNING_DELAY_MS + 1;
         assertOverloaded();
 
-        service.applyCommand(new Command.SetBudget(2 * OverloadLimit.MIN_COUNT, "admin"));
+        service.applyCommand(new Control.SetBudget(2 * OverloadLimit.MIN_COUNT, "admin"));
         submitChange("fills-a-slot", 0);
     }
 

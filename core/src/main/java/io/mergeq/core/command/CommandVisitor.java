@@ -38,7 +38,7 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.ApplyControl command) throws X;
 
-    void visit(Command.Control command) throws X;
+    void visit(Control command) throws X;
 
     void visit(MainlineCommand command) throws X;
 

@@ -1,7 +1,7 @@
 package io.mergeq.core.event;
 
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildSpec;
@@ -121,7 +121,7 @@ public sealed interface QueueEvent {
         }
     }
 
-    record ControlApplied(Command.Control control) implements QueueEvent {
+    record ControlApplied(Control control) implements QueueEvent {
         @Override
         public void accept(QueueEventVisitor visitor) {
             visitor.visit(this);

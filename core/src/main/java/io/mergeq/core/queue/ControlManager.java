@@ -7,13 +7,14 @@ import io.mergeq.core.Internal;
 import io.mergeq.core.QueueState;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.CommandRejectedException;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import java.util.List;
 
 /** Applies operator controls. Each use emits an event that names its actor. */
 @Internal
-public final class ControlManager implements Command.Control.Visitor<CommandRejectedException> {
+public final class ControlManager implements Control.Visitor<CommandRejectedException> {
     private final QueueState state;
     private final VerdictManager verdicts;
 
@@ -47,18 +48,18 @@ public final class ControlManager implements Command.Control.Visitor<CommandReje
         state.controls = state.controls.withRequest(request);
     }
 
-    public void applyControl(Command.Control control) throws CommandRejectedException {
+    public void applyControl(Control control) throws CommandRejectedException {
         control.accept(this);
         state.events.add(new QueueEvent.ControlApplied(control));
     }
 
     @Override
-    public void visit(Command.SetBudget command) throws CommandRejectedException {
+    public void visit(Control.SetBudget command) throws CommandRejectedException {
         applyBudget(command.budget());
     }
 
     @Override
-    public void visit(Command.PauseLanding command) {
+    public void visit(Control.PauseLanding command) {
         state.controls = state.controls.withLandingPause(
                 new LandingPause(command.actor(), command.reason(), state.timeMs, command.allowUrgent()));
         state.graph.orderStale = true;
@@ -66,13 +67,13 @@ public final class ControlManager implements Command.Control.Visitor<CommandReje
     }
 
     @Override
-    public void visit(Command.ResumeLanding command) {
+    public void visit(Control.ResumeLanding command) {
         state.controls = state.controls.withLandingPause(null);
         state.graph.getChanges().forEach(verdicts::scheduleEvaluation);
     }
 
     @Override
-    public void visit(Command.SetWorkerDrained command) throws CommandRejectedException {
+    public void visit(Control.SetWorkerDrained command) throws CommandRejectedException {
         String name = command.workerName();
         if (!state.ledger.getDrainedWorkers().contains(name)
                 && state.ledger.getSessions().stream()
@@ -83,7 +84,7 @@ public final class ControlManager implements Command.Control.Visitor<CommandReje
     }
 
     @Override
-    public void visit(Command.SetChangeUrgent command) throws CommandRejectedException {
+    public void visit(Control.SetChangeUrgent command) throws CommandRejectedException {
         verdicts.getMoves().setUrgent(state.requirePendingOrHeldChange(command.change()), command.urgent());
     }
 

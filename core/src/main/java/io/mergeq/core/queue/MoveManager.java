@@ -2,7 +2,7 @@ package io.mergeq.core.queue;
 
 import io.mergeq.core.QueueState;
 import io.mergeq.core.RulesVersion;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildManager;
 import java.util.Comparator;
@@ -83,7 +83,7 @@ final class MoveManager {
             if (change.urgent) {
                 setUrgent(change, false);
                 state.events.add(new QueueEvent.ControlApplied(
-                        new Command.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
+                        new Control.SetChangeUrgent(change.getId(), false, SYSTEM_ACTOR)));
             }
             worklist.addAll(change.pendingChildren);
         }

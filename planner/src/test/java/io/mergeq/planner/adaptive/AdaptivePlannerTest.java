@@ -7,6 +7,7 @@ import static io.mergeq.core.ledger.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.queue.ChangeId;
@@ -178,7 +179,7 @@ class AdaptivePlannerTest {
         queue.finishBuild(queue.fundBuild("witness", SPECULATIVE), PASSED);
         queue.applyCommand(new Command.CancelChange(new ChangeId("witness"), "admin", true));
 
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
 
         assertThat(queue.getPlanner().getLandProbability(queue.getChange("cleared")))
                 .isGreaterThan(0.95);
@@ -201,7 +202,7 @@ class AdaptivePlannerTest {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 3);
         IntStream.range(0, 10).forEach(index -> queue.submitChange("c" + index, "t" + index));
         queue.submitChange("urgent", "t9");
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
 
         queue.runRoundsUntilIdle();
 
@@ -227,7 +228,7 @@ class AdaptivePlannerTest {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 20);
         IntStream.range(0, 200).forEach(index -> queue.submitChange("c" + index, "busy"));
         queue.submitChange("urgent", "other");
-        queue.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+        queue.applyCommand(new Control.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
 
         queue.runRoundsUntilIdle();
 
@@ -268,7 +269,7 @@ class AdaptivePlannerTest {
         PlannedQueue queue = new PlannedQueue(Policy.ADAPTIVE, 4);
         IntStream.range(0, 5).forEach(index -> queue.submitChange("c" + index, "t" + index));
         IntStream.range(1, 5).forEach(index -> queue.fundBuild("c" + index, SPECULATIVE));
-        queue.applyCommand(new Command.SetBudget(1, "admin"));
+        queue.applyCommand(new Control.SetBudget(1, "admin"));
 
         queue.runRoundsUntilIdle();
 
@@ -281,7 +282,7 @@ class AdaptivePlannerTest {
         queue.submitChange("oldest", "t");
         queue.submitChange("running", "u");
         queue.fundBuild("running", SPECULATIVE);
-        queue.applyCommand(new Command.SetWorkerDrained("worker", true, "admin"));
+        queue.applyCommand(new Control.SetWorkerDrained("worker", true, "admin"));
 
         queue.runRoundsUntilIdle();
 

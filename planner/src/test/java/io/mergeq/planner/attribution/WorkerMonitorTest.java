@@ -6,6 +6,7 @@ import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -73,9 +74,9 @@ class WorkerMonitorTest {
                 new Payload("test", "", List.of()),
                 "author",
                 id.value())));
-        WORKERS.forEach(name -> applyCommand(new Command.SetWorkerDrained(name, !name.equals(workerName), "admin")));
+        WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, !name.equals(workerName), "admin")));
         applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
-        WORKERS.forEach(name -> applyCommand(new Command.SetWorkerDrained(name, false, "admin")));
+        WORKERS.forEach(name -> applyCommand(new Control.SetWorkerDrained(name, false, "admin")));
         applyCommand(new Command.FinishBuild(
                 new BuildId(machine.getView().getLastBuildId()), new SessionId(workerName), report));
         proposals.addAll(attribution.planRound(machine.getView().getTimeMs()));

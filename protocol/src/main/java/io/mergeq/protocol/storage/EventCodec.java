@@ -1,6 +1,6 @@
 package io.mergeq.protocol.storage;
 
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.queue.ChangeId;
@@ -60,7 +60,7 @@ public final class EventCodec {
     private static QueueEvent decodeControl(EventProto.QueueEvent message) {
         ByteBuffer fields = message.getUnknownFields().toByteString().asReadOnlyByteBuffer();
         if (CommandCodec.decodeCommand(Envelope.parseMessage(fields, LogProto.Command.parser(), "event"))
-                instanceof Command.Control control) {
+                instanceof Control control) {
             return new QueueEvent.ControlApplied(control);
         }
         throw new StoredFormatException("event has a type that this release does not support");

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
 import io.mergeq.core.QueueSnapshot;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildSpec;
@@ -25,7 +25,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class StoredFormatTest {
-    private static final CommandBatch ENTRY = new CommandBatch(7, List.of(new Command.SetBudget(800, "admin")));
+    private static final CommandBatch ENTRY = new CommandBatch(7, List.of(new Control.SetBudget(800, "admin")));
 
     @Property(seed = "1", tries = 500)
     void logEntryRoundTrips(@ForAll long seed) {

@@ -1,7 +1,7 @@
 package io.mergeq.simulator.workload;
 
 import io.mergeq.api.simulation.FieldChecks;
-import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +19,17 @@ public record WorkloadControl(
         createCommand(FieldChecks.requirePresent("type", type), change);
     }
 
-    public Command.Control toCommand() {
+    public Control toCommand() {
         return createCommand(type, change);
     }
 
-    private static Command.Control createCommand(String type, @Nullable String change) {
+    private static Control createCommand(String type, @Nullable String change) {
         return switch (type) {
             case "urgent", "clear_urgent" ->
-                new Command.SetChangeUrgent(
+                new Control.SetChangeUrgent(
                         new ChangeId(FieldChecks.requirePresent("change", change)), type.equals("urgent"), ACTOR);
-            case "pause", "pause_allow_urgent" -> new Command.PauseLanding("workload", ACTOR, !type.equals("pause"));
-            case "resume" -> new Command.ResumeLanding(ACTOR);
+            case "pause", "pause_allow_urgent" -> new Control.PauseLanding("workload", ACTOR, !type.equals("pause"));
+            case "resume" -> new Control.ResumeLanding(ACTOR);
             default ->
                 throw new IllegalArgumentException(
                         "type must be urgent, clear_urgent, pause, pause_allow_urgent or resume, got " + type);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.events.LogEvent;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.queue.ChangeId;
@@ -76,8 +77,8 @@ class MainlineAttributionTest {
         farm.applyCommand(new Command.RequirePasses(id, 4));
         farm.applyCommand(new Command.FundBuild(id, BuildKind.SPECULATIVE, List.of()));
         // The worker gets no further build, so no pass ends its streak.
-        farm.applyCommand(new Command.SetWorkerDrained("worker-0", true, "admin"));
-        farm.applyCommand(new Command.SetBudget(8, "admin"));
+        farm.applyCommand(new Control.SetWorkerDrained("worker-0", true, "admin"));
+        farm.applyCommand(new Control.SetBudget(8, "admin"));
         farm.addWorker("other", 8);
         farm.runMinutes(1);
         for (int count = 0; count < 3; count++) {
@@ -100,7 +101,7 @@ class MainlineAttributionTest {
         farm.submitChange("pushed", "p");
         farm.submitChange("prerequisite", "t");
         farm.submitChange("urgent", "t");
-        farm.applyCommand(new Command.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
+        farm.applyCommand(new Control.SetChangeUrgent(new ChangeId("urgent"), true, "admin"));
         farm.runMinutes(45);
         farm.submitChange("later", "other");
         farm.runMinutes(11);
@@ -133,7 +134,7 @@ class MainlineAttributionTest {
     @Test
     void buildsThatAreLostWithTheirSessionsGetNoChecks() {
         VirtualFarm farm = new VirtualFarm(Policy.SINGLE_PATH, 1, 1);
-        farm.applyCommand(new Command.SetBudget(20, "admin"));
+        farm.applyCommand(new Control.SetBudget(20, "admin"));
         farm.submitChanges("c", 6, 6);
         for (int index = 0; index < 65; index++) {
             farm.addWorker("job-" + index, 10);

@@ -7,6 +7,7 @@ import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
@@ -60,7 +61,7 @@ class MainlinePropertyTest {
         applyCommand(commands.createFixingPush());
         for (int round = 0; round < 4; round++) {
             // The backoff of checks elapses.
-            applyCommand(new Command.SetChangeUrgent(new ChangeId("c0"), false, "admin"));
+            applyCommand(new Control.SetChangeUrgent(new ChangeId("c0"), false, "admin"));
             List.copyOf(queue.getPendingChanges()).forEach(change -> {
                 applyCommand(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of()));
                 passAllBuilds();
@@ -81,7 +82,7 @@ class MainlinePropertyTest {
     private Rejection applyCommand(Command command) {
         replica = QueueStateMachine.restoreSnapshot(replica.createSnapshot(), replicaHistory);
         Transition transition = machine.applyCommand(
-                queue.getTimeMs() + (command instanceof Command.SetChangeUrgent ? MoveLimit.ROUND_DURATION_MS : 1),
+                queue.getTimeMs() + (command instanceof Control.SetChangeUrgent ? MoveLimit.ROUND_DURATION_MS : 1),
                 command);
         assertThat(replica.applyCommand(transition.timeMs(), command)).isEqualTo(transition);
         converter.convertTransition(transition).forEach(checker::checkEntry);

@@ -2,6 +2,7 @@ package io.mergeq.verification.log;
 
 import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
@@ -39,7 +40,7 @@ final class RandomMainlineCommands {
     Command generateCommand() {
         if (random.nextInt(10) == 0) {
             return random.nextBoolean()
-                    ? new Command.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin")
+                    ? new Control.SetChangeUrgent(chooseChange(), random.nextBoolean(), "admin")
                     : Command.FundBuild.createProbe(chooseChange(), List.of(chooseChange()));
         }
         int draw = random.nextInt(100);

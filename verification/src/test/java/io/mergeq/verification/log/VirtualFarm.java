@@ -12,6 +12,7 @@ import io.mergeq.core.QueueView;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
@@ -228,7 +229,7 @@ final class VirtualFarm {
             return;
         }
         if (oneBuildWorkers) {
-            applyCommand(new Command.SetWorkerDrained(build.workerName(), true, "launcher"));
+            applyCommand(new Control.SetWorkerDrained(build.workerName(), true, "launcher"));
         }
         applyCommand(new Command.FinishBuild(build.id(), build.session(), report));
         if (oneBuildWorkers) {
