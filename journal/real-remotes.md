@@ -82,3 +82,9 @@ hook's message, and the others land. Two kinds of refusal count as an outage ins
   that the hook always declines the change and always accepts one of those commits.
 
 If your hook declines both of those commits, give that case its own message. Otherwise a declined change stops landing until it is cancelled.
+
+## A bisection that lost its suspect
+
+The bisection first remembered only the length of the failing prefix. Under load, changes became landable ahead of the suspects, and direct
+pushes had the suspects built again, so that length described other changes. In an audit run, one declined change took 27 declined pushes
+and 256 s to fail. It now remembers the members of the failed push, and pushes half of them without the others.

@@ -5,7 +5,6 @@ import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
@@ -17,10 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +54,7 @@ public final class Lander {
     private final Duration minPushInterval;
     private final LandingCheck check;
     private final Supplier<String> intentIds;
-    private final PrefixBisection bisection = new PrefixBisection();
+    private final PushBisection bisection = new PushBisection();
 
     private Instant polledAt = Instant.EPOCH;
     /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
@@ -135,13 +132,14 @@ public final class Lander {
             reportRemoteError(state, null);
             return StepResult.WAIT_FOR_EVENT;
         } else {
-            List<Submission> changes = removeBlockedChanges(state.changes());
+            List<Submission> changes =
+                    LandingOrder.omitChanges(state.changes(), check.findBlockedChanges(state.changes()));
             if (changes.isEmpty()) {
                 delayLanding(POLL_INTERVAL);
                 reportRemoteError(state, null);
                 return StepResult.WAIT_FOR_EVENT;
             }
-            beginLanding(tip, bisection.selectPrefix(changes));
+            beginLanding(tip, bisection.selectChanges(changes));
         }
         return StepResult.CONTINUE;
     }
@@ -149,25 +147,6 @@ public final class Lander {
     private void delayLanding(Duration delay) {
         Instant now = clock.instant();
         landingDelay = Range.closedOpen(now, now.plus(delay));
-    }
-
-    /** Omits the changes that {@link #check} blocks, and the later ones that depend on those. */
-    private List<Submission> removeBlockedChanges(List<Submission> changes) throws IOException {
-        Set<ChangeId> blockedIds = check.findBlockedChanges(changes);
-        List<ChangeSpec> omitted = new ArrayList<>();
-        List<Submission> allowed = new ArrayList<>();
-        for (Submission change : changes) {
-            ChangeSpec spec = change.spec();
-            if (blockedIds.contains(spec.id())
-                    || omitted.stream()
-                            .anyMatch(other -> other.id().equals(spec.parent())
-                                    || !other.getSharedTargets(spec).isEmpty())) {
-                omitted.add(spec);
-            } else {
-                allowed.add(change);
-            }
-        }
-        return allowed;
     }
 
     private void beginLanding(String tip, List<Submission> changes) throws GitException {
@@ -205,14 +184,14 @@ public final class Lander {
             if (isOwnIntent) {
                 recorder.synchronizeJobs(state, intent.getTipCommit());
             }
-            bisection.recordResolution(changes.size());
+            bisection.recordResolution(changes);
             return StepResult.RESOLVED;
         }
         queue.executeCommand(new MainlineCommand.AbandonLanding(intent.id(), outcome.message()));
         if (outcome.kind() == IntentOutcome.Kind.ABANDONED) {
             return StepResult.CONTINUE;
         }
-        bisection.recordFailedPush(changes.size());
+        bisection.recordFailedPush(changes);
         if (outcome.kind() == IntentOutcome.Kind.REMOTE_ERROR) {
             return StepResult.BACK_OFF;
         }

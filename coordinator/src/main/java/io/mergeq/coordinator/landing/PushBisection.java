@@ -1,0 +1,57 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the change that makes a push fail, by pushing ever fewer of its members. A new leader starts it again. */
+final class PushBisection {
+    /** One refusal may be a transient fault of the hook. */
+    private static final int REQUIRED_DECLINE_COUNT = 3;
+
+    /** The unresolved members of the latest failed push. They stay suspects while a direct push has them built again. */
+    private final Set<ChangeId> suspectIds = new HashSet<>();
+
+    private @Nullable ChangeId declinedChange;
+    private int declineCount;
+
+    /** Returns the first half of the suspects among {@code landableChanges}, or what precedes them if they depend on it. */
+    List<Submission> selectChanges(List<Submission> landableChanges) {
+        int[] suspectIndexes = IntStream.range(0, landableChanges.size())
+                .filter(index ->
+                        suspectIds.contains(landableChanges.get(index).spec().id()))
+                .toArray();
+        if (suspectIndexes.length == 0) {
+            return landableChanges;
+        }
+        List<Submission> prefix = landableChanges.subList(0, suspectIndexes[(suspectIndexes.length - 1) / 2] + 1);
+        Set<ChangeId> otherIds = prefix.stream()
+                .map(change -> change.spec().id())
+                .filter(id -> !suspectIds.contains(id))
+                .collect(Collectors.toSet());
+        List<Submission> suspects = LandingOrder.omitChanges(prefix, otherIds);
+        return suspects.isEmpty() ? prefix.subList(0, suspectIndexes[0]) : suspects;
+    }
+
+    /** Records that {@code changes} landed or failed. */
+    void recordResolution(List<ChangeId> changes) {
+        changes.forEach(suspectIds::remove);
+    }
+
+    void recordFailedPush(List<ChangeId> changes) {
+        suspectIds.clear();
+        suspectIds.addAll(changes);
+    }
+
+    /** Records that a hook declined {@code change} alone, and returns whether that is confirmed. */
+    boolean recordDecline(ChangeId change) {
+        declineCount = change.equals(declinedChange) ? declineCount + 1 : 1;
+        declinedChange = change;
+        return declineCount >= REQUIRED_DECLINE_COUNT;
+    }
+}
