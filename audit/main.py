@@ -16,7 +16,7 @@ from audit.report import Outcome, print_report
 
 CHECKOUT = Path(__file__).parent.parent
 MODES = ["simulated", "git"]
-SCENARIOS = list(create_scenarios("git"))
+SCENARIOS = create_scenarios("git") | create_scenarios("simulated")
 PORTS_PER_CLUSTER = 45
 
 
@@ -41,7 +41,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
 
 def list_runs(arguments: argparse.Namespace, scenario: str, output_directory: Path) -> list[Options]:
     previous_executable = None
-    if release := create_scenarios("git")[scenario].previous_release:
+    if release := SCENARIOS[scenario].previous_release:
         previous_executable = arguments.previous_mergeq or build_release(CHECKOUT, release, output_directory / release)
     return [
         Options(

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+TARGETS_FILE = ".mergeq/targets.yaml"
 CONTROL_OPERATIONS = ("budget", "drain", "undrain", "pause", "resume")
 FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
 CONTROL_TYPES = ("budget_changed", "worker_drain_changed", "landing_paused", "landing_resumed")
@@ -27,12 +28,14 @@ class Record:
     requests: list[Json] = field(default_factory=list)
     # The exit status of `mergeq submit --wait`, by change id.
     exit_statuses: dict[str, int] = field(default_factory=dict)
-    # name, scope ("coordinators", "workers" or "remote"), start, end.
+    # name, scope ("coordinators", "workers", "users" or "remote"), start, end.
     faults: list[Json] = field(default_factory=list)
     # start and end of each interval in which a majority was certainly paused or dead.
     quorum_losses: list[Json] = field(default_factory=list)
     # start, end and isolated_nodes (those that kept running) of each interval in which a minority was unreachable.
     minority_outages: list[Json] = field(default_factory=list)
+    # links, surviving_nodes and the time from which they were connected, for each death that followed a link fault.
+    link_faults: list[Json] = field(default_factory=list)
     # node, start and end of each interval that begins after that node's upgrade and ends before the next upgrade.
     upgrade_stages: list[Json] = field(default_factory=list)
     # The release that the cluster ran first, if it was upgraded.
@@ -81,7 +84,8 @@ class Record:
     branch_commits: dict[str, Json] = field(default_factory=dict)
     # The commit, start and end of each update of a branch, by branch.
     branch_updates: dict[str, list[Json]] = field(default_factory=dict)
-    # What the build command recorded: build, change, files, has_token, exposures, start, end, exit_status.
+    # What the build command recorded: build, change, files, has_token, exposures, start, end, exit_status, and
+    # cache_writers, the builds whose files it found in $HOME.
     executions: list[Json] = field(default_factory=list)
     # The remote's mainline, oldest first: commit, parents, change, files.
     mainline: list[Json] = field(default_factory=list)

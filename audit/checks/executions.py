@@ -2,6 +2,7 @@
 
 from audit.checks.history import CLOCK_TOLERANCE_S, History
 from audit.checks.promises import Cases, Promise
+from audit.record import Json
 
 
 def check_executions(history: History) -> Cases:
@@ -25,6 +26,30 @@ def check_executions(history: History) -> Cases:
             yield Promise.EXIT_STATUS, execution["exit_status"] == (0 if result == "passed" else 1), evidence
 
 
+def list_visible_files(history: History, reader: Json) -> set[str]:
+    """Returns the files of the reader's dependencies, and those that were ever on the mainline before it started."""
+    record = history.full_record
+    pushed_commits = {push["commit"] for push in record.pushes if push["time"] <= reader["start"]}
+    commit_count = max(index for index, commit in enumerate(record.mainline, 1) if commit["commit"] in pushed_commits)
+    own_files = history.get_branch_commit(reader["change"])["files"] if reader["change"] else []
+    files = set(reader["files"]).difference(own_files)
+    return files.union(*(commit["files"] for commit in record.mainline[:commit_count]))
+
+
+def check_caches(history: History) -> Cases:
+    writers = {execution["build"]: execution for execution in history.full_record.executions}
+    for reader in history.record.executions:
+        upgrade_s = history.record.upgrade_times.get(history.funded[reader["build"]].get("worker", ""), 0)
+        if reader["cache_writers"] and reader["start"] > upgrade_s:
+            visible_files = list_visible_files(history, reader)
+            invalid_writers = [
+                build
+                for build in reader["cache_writers"]
+                if writers[build]["exit_status"] != 0 or not visible_files.issuperset(writers[build]["files"])
+            ]
+            yield Promise.CACHE, not invalid_writers, f"{reader['build']} saw the writes of {invalid_writers}"
+
+
 def check_logs(history: History) -> Cases:
     executed_builds = {execution["build"] for execution in history.record.executions}
     for request in history.select_requests("read_log"):
@@ -32,4 +57,4 @@ def check_logs(history: History) -> Cases:
             yield Promise.BUILD_LOG, f"audit build {request['subject']}." in request["response"]["text"], request
 
 
-CHECKS = [check_executions, check_logs]
+CHECKS = [check_executions, check_caches, check_logs]

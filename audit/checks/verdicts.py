@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import FINAL_TYPES, Json
+from audit.record import FINAL_TYPES, TARGETS_FILE, Json
 
 
 class GroundTruth:
@@ -32,7 +32,10 @@ class GroundTruth:
         landed = {other for other, event in history.landed.items() if event["cursor"] < verdict["cursor"]}
         if history.record.mode != "git":
             defects = self._simulations[change].get("defects", [])
-            has_defect = any("with" not in defect or defect["with"] in landed for defect in defects)
+            has_defect = any(
+                ("with" not in defect or defect["with"] in landed) and defect.get("without") not in landed
+                for defect in defects
+            )
             return {"build_failed"} if has_defect or self._conflicting_changes[change] & landed else set()
         commit = history.get_branch_commit(change)
         landed_files = {path for other in landed for path in history.get_branch_commit(other)["files"]}
@@ -40,6 +43,8 @@ class GroundTruth:
             landed_files.update(*(tip["files"] for tip in history.commits_before_restore[-1:]))
         if set(commit["files"]) <= landed_files:
             return {"empty_diff"}
+        if TARGETS_FILE in commit["files"]:
+            return {"invalid_target_graph"}
         reasons = {"merge_conflict" for path in commit["files"] if path in landed_files}
         landed_suffixes = {path.split(".")[-1] for path in landed_files}
         for suffix in (path.split(".")[-1] for path in self._list_own_files(change)):

@@ -20,6 +20,12 @@ export LC_ALL=C
   done
   [[ $(readlink /proc/self/ns/pid) == "$2" ]] && echo "exposure $2"
   git ls-files | sed 's/^/file /'
+  # Without a sandbox, as in release 0.2, $HOME is that of the audit's user.
+  if [[ $(readlink /proc/self/ns/pid) != "$2" ]]; then
+    mkdir -p ~/writers
+    ls ~/writers | sed 's/^/cache_writer /'
+    touch ~/writers/"$MERGEQ_BUILD_ID"
+  fi
 } >>"$output"
 echo "audit build $MERGEQ_BUILD_ID."
 

@@ -68,6 +68,7 @@ def read_execution(path: Path) -> Json:
         "files": values["file"],
         "has_token": bool(values["token"]),
         "exposures": values["exposure"],
+        "cache_writers": values["cache_writer"],
         "start": float(values["time"][0]),
         "end": float(values["time"][-1]),
         "exit_status": int(values["exit"][0]) if values["exit"] else None,

@@ -6,6 +6,7 @@ from random import Random
 from audit.driver.common_load import cancel_change, choose_targets, create_id
 from audit.driver.context import Context
 from audit.driver.remote import TARGETS
+from audit.record import TARGETS_FILE
 
 
 class BranchSubmitter:
@@ -58,6 +59,10 @@ class BranchSubmitter:
         self.create_commit(branch, parent=self._random.choice([commit, ""]))
         self._submit_branch(branch, f"{branch}-revised")
 
+    def submit_invalid_graph(self, branch: str) -> None:
+        self.create_commit(branch, extra_path=TARGETS_FILE)
+        self._submit_branch(branch)
+
     def submit_conflicting_pair(self, branch: str) -> None:
         """The two changes either add the same path, or merge cleanly and fail to build together."""
         target, number = self._random.choice(TARGETS), self._random.getrandbits(32)
@@ -81,3 +86,8 @@ def submit_branches(context: Context, random: Random) -> None:
     }
     while not context.load_ended.wait(random.uniform(0.5, 4)):
         random.choices(list(weights), list(weights.values()))[0](create_id(random))
+
+
+def submit_invalid_graphs(context: Context, random: Random) -> None:
+    while not context.load_ended.wait(random.uniform(10, 20)):
+        BranchSubmitter(context, random).submit_invalid_graph(create_id(random))

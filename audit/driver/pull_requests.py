@@ -17,7 +17,10 @@ KINDS = (
     *("valid", "defect", "stack", "fork"),
     *("unlabelled", "unapproved", "draft", "changes_requested", "outdated_approval"),
     *("withdrawn_by_push", "withdrawn_by_closing", "withdrawn_by_label", "withdrawn_by_review"),
+    *("rejected_parent", "retargeted_by_hand", "rewritten_parent", "open_dependency"),
 )
+# The approval of such a pull request did not cover its parent's commit, which must never land.
+ORPHAN_KINDS = ("rejected_parent", "retargeted_by_hand", "rewritten_parent")
 # Less than the time for which build.sh stalls.
 ACCEPTANCE_TIMEOUT_S = 30
 REPORT_TIMEOUT_S = 180
@@ -34,11 +37,22 @@ class PullRequest:
         body = {"head": f"{self._owner}:{self.branch}", "base": parent.branch if parent else "main", "title": title}
         self.number = send_request(context, "POST", "/pulls", body)["number"]
         commit = self.commit if kind in ("valid", "stack", "fork") else None
-        context.record.pull_requests.append({"number": self.number, "kind": kind, "commit": commit})
+        self._entry = {"number": self.number, "kind": kind, "commit": commit}
+        context.record.pull_requests.append(self._entry)
 
     def push_commit(self, suffix: str = "source") -> None:
         self.commit = self._submitter.create_commit(self.branch, suffix, self.commit)
-        self._context.remote.run_git("push", self._context.get_gitea().get_push_url(self._owner), self.branch)
+        self._context.remote.run_git("push", self._context.get_gitea().get_push_url(self._owner), f"+{self.branch}")
+
+    def rewrite_and_queue(self) -> None:
+        """Replaces the branch's commit with an unrelated one, which is approved and must land."""
+        self.commit = ""
+        self.push_commit()
+        self._entry["commit"] = self.commit
+        path = f"/pulls/{self.number}"
+        wait_until(lambda: send_request(self._context, "GET", path)["head"]["sha"] == self.commit, REPORT_TIMEOUT_S)
+        self.add_review()
+        self.add_label()
 
     def add_review(self, event: str = "APPROVED") -> None:
         body = {"event": event, "body": "Reviewed", "commit_id": self.commit}
@@ -73,6 +87,24 @@ def send_request(context: Context, method: str, path: str, body: Json | None = N
     return context.get_gitea().send_request(method, REPOSITORY + path, body, user)
 
 
+def open_orphan(context: Context, random: Random, kind: str) -> None:
+    """The child is approved and labelled, and then loses its parent."""
+    parent = PullRequest(context, random, "rewritten" if kind == "rewritten_parent" else "unlabelled")
+    child = PullRequest(context, random, kind, parent)
+    child.add_review()
+    child.add_label()
+    time.sleep(random.uniform(0, 2))
+    if kind == "rewritten_parent":
+        parent.rewrite_and_queue()
+        return
+    if kind == "rejected_parent":
+        parent.add_review("REQUEST_CHANGES")
+        send_request(context, "PATCH", f"/pulls/{parent.number}", {"state": "closed"})
+    send_request(context, "PATCH", f"/pulls/{child.number}", {"base": "main"})
+    if kind == "rejected_parent":
+        send_request(context, "DELETE", f"/branches/{parent.branch}")
+
+
 def open_pull_request(context: Context, random: Random, kind: str) -> None:
     parent = PullRequest(context, random, "valid") if kind == "stack" else None
     pull_request = PullRequest(context, random, kind, parent)
@@ -85,6 +117,10 @@ def open_pull_request(context: Context, random: Random, kind: str) -> None:
         pull_request.add_review("REQUEST_CHANGES")
     elif kind == "outdated_approval":
         pull_request.push_commit()
+    elif kind == "open_dependency":
+        issue = send_request(context, "POST", "/issues", {"title": "dependency"})
+        body = {"owner": "root", "repo": "audit", "index": issue["number"]}
+        send_request(context, "POST", f"/issues/{pull_request.number}/dependencies", body)
     if kind.startswith("withdrawn"):
         pull_request.queue_and_withdraw(kind)
     elif kind != "unlabelled":
@@ -99,7 +135,7 @@ def open_pull_requests(context: Context, random: Random) -> None:
         for kind in random.sample([*KINDS, *["valid"] * 4], len(KINDS) + 4):
             if context.load_ended.wait(random.uniform(0.5, 3)):
                 return
-            open_pull_request(context, random, kind)
+            (open_orphan if kind in ORPHAN_KINDS else open_pull_request)(context, random, kind)
 
 
 def pause_code_host(context: Context, random: Random) -> None:

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from audit.driver.polling import wait_until
-from audit.record import Json
+from audit.record import TARGETS_FILE, Json
 
 MAINLINE = "refs/heads/main"
 TARGETS = [f"t{index}" for index in range(24)]
@@ -35,7 +35,7 @@ class Remote:
         shutil.copy(Path(__file__).with_name("pre-receive.sh"), self._repository / "hooks/pre-receive")
         graph = {"format": "mergeq-targets/1", "targets": [{"name": name, "paths": [name]} for name in TARGETS]}
         files = {f"{name}/source": name for name in TARGETS}
-        self.create_commit("main", None, {".mergeq/targets.yaml": json.dumps(graph), **files})
+        self.create_commit("main", None, {TARGETS_FILE: json.dumps(graph), **files})
         self.set_reachable(True)
 
     def set_reachable(self, reachable: bool) -> None:

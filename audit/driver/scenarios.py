@@ -8,10 +8,12 @@ from audit.driver.common_load import read_state, send_forbidden_requests
 from audit.driver.context import Context
 from audit.driver.control_load import change_urgency, operate_controls
 from audit.driver.coordinator_faults import COORDINATOR_FAULTS, LEADER_FAULTS, MINORITY_FAULTS, PUSH_FAULTS
-from audit.driver.git_load import submit_branches
+from audit.driver.credential_load import remove_user, reuse_signed_out_sessions
+from audit.driver.git_load import submit_branches, submit_invalid_graphs
 from audit.driver.incidents import BUILD_FAULTS, submit_with_incidents
 from audit.driver.jobs import TOKEN_FAULTS, configure_launcher, run_ci_system
 from audit.driver.limit_load import LIMIT_SETTINGS, repeat_accepted_submissions, submit_bursts, submit_large_changes
+from audit.driver.link_faults import LINK_FAULTS
 from audit.driver.membership_faults import DEAD_COORDINATOR_FAULTS, MEMBERSHIP_CHANGES
 from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_FAULTS
 from audit.driver.network_faults import COORDINATOR_PARTITIONS, WORKER_PARTITIONS
@@ -22,6 +24,7 @@ from audit.driver.simulated_load import (
     read_filtered_lists,
     submit_batches,
     submit_simulated_changes,
+    submit_suspects,
     submit_with_command_line,
 )
 from audit.driver.tasks import Task
@@ -66,11 +69,13 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
                 "coordinators": [*COORDINATOR_FAULTS, *select_for_git(*PUSH_FAULTS, *COORDINATOR_MIRROR_FAULTS)],
                 **remote_faults,
             },
+            extra_tasks=[reuse_signed_out_sessions],
             min_load_s=210,
         ),
         "partitions": Scenario(
             clients,
             {"workers": [*WORKER_FAULTS, *WORKER_PARTITIONS], "coordinators": COORDINATOR_PARTITIONS, **remote_faults},
+            extra_tasks=[reuse_signed_out_sessions],
             has_proxies=True,
         ),
         "five-coordinators": Scenario(
@@ -118,15 +123,20 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
         "incidents": Scenario(
             clients if mode == "git" else [*COMMON_CLIENTS, *[submit_with_incidents] * 6],
             {"coordinators": LEADER_FAULTS, "workers": BUILD_FAULTS if mode == "git" else WORKER_FAULTS},
+            extra_tasks=select_for_git(submit_invalid_graphs),
         ),
         "urgency": Scenario(
             [*clients, partial(change_urgency, 2)],
             {"coordinators": [*LEADER_FAULTS, *select_for_git(*PUSH_FAULTS)], **remote_faults},
         ),
-        "membership": Scenario(clients, {"coordinators": [*DEAD_COORDINATOR_FAULTS, *MEMBERSHIP_CHANGES]}),
+        "membership": Scenario(
+            clients,
+            {"coordinators": [*DEAD_COORDINATOR_FAULTS, *MEMBERSHIP_CHANGES]},
+            extra_tasks=[reuse_signed_out_sessions],
+        ),
         "ci-jobs": Scenario(
             [*COMMON_CLIENTS, *[submit_branches if mode == "git" else submit_simulated_changes] * 2],
-            {"coordinators": LEADER_FAULTS, "workers": TOKEN_FAULTS},
+            {"coordinators": LEADER_FAULTS, "workers": TOKEN_FAULTS, "users": [remove_user]},
             configure_cluster=configure_launcher,
             services=[run_ci_system],
         ),
@@ -136,5 +146,12 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             [*COMMON_CLIENTS, *[open_pull_requests] * 4],
             {"coordinators": LEADER_FAULTS, "remote": [pause_code_host]},
             has_code_host=True,
+        )
+    else:
+        scenarios["link-faults"] = Scenario(clients, {"coordinators": LINK_FAULTS}, has_proxies=True)
+        scenarios["suspects"] = Scenario(
+            # An urgent change may pass its prerequisite, and then rightly fails.
+            [read_state, *[submit_simulated_changes] * 10, *[submit_suspects] * 3],
+            {"coordinators": LEADER_FAULTS, "workers": WORKER_FAULTS},
         )
     return scenarios

@@ -45,6 +45,19 @@ def submit_simulated_changes(context: Context, random: Random) -> None:
                 cancel_change(context, body["id"], min(2, body["simulation"]["duration_s"]) + random.uniform(-0.1, 0.1))
 
 
+def submit_suspects(context: Context, random: Random) -> None:
+    """Submits groups on one target: a slow change whose builds often fail, one that needs it, and fast valid ones."""
+    while not context.load_ended.wait(random.uniform(1, 4)):
+        target, suspect = create_id(random, "target"), create_id(random, "suspect")
+        cause = random.choice([{"flake_probability": 0.5}, {"defects": [{"target": target}]}])
+        dependent = {"duration_s": random.uniform(0.3, 3), "defects": [{"target": target, "without": suspect}]}
+        simulations = {suspect: {"duration_s": random.uniform(2, 5), **cause}, create_id(random): dependent}
+        simulations |= {create_id(random): {"duration_s": 0.3} for _ in range(2)}
+        for change, simulation in simulations.items():
+            body = {"id": change, "targets": [target], "simulation": simulation}
+            context.client.send_with_retries("submit", "/v1/changes", body, change)
+
+
 def submit_batches(context: Context, random: Random) -> None:
     """A request's subject is the id of its one unacceptable change, if it has one."""
     accepted: list[Json] = []

@@ -1,7 +1,7 @@
 """Small correct records in git mode, which together have at least one case of every promise.
 
 Change a is urgent and lands. Change b has a defect and fails.
-Change c is superseded by d, which is held and then cancelled.
+Change c needs a, and is superseded by d, which is held and then cancelled.
 """
 
 import json
@@ -58,7 +58,8 @@ def create_change_events() -> list[Json]:
 
 
 def create_requests() -> list[Json]:
-    batch = {"changes": [{"id": name, "targets": ["t"]} for name in "bc"]}
+    simulation = {"defects": [{"target": "t", "without": "a"}]}
+    batch = {"changes": [{"id": "b", "targets": ["t"]}, {"id": "c", "targets": ["t"], "simulation": simulation}]}
     return [
         create_request(0, "budget", "4", 200),
         {**create_request(1, "submit", "a", 200, id="a"), "size": 1000, "limit": 1000},
@@ -75,6 +76,8 @@ def create_requests() -> list[Json]:
         create_request(42, "cancel", "d", 200, id="d", state="cancelled", sequence=3),
         create_request(43, "read_change", "a", 200, id="a", state="landed", sequence=0),
         create_request(44, "forbidden", "", 403),
+        create_request(44, "valid_token", "", 200),
+        create_request(44.5, "revoked_token", "", 401),
         create_request(45, "read_log", "b1", 200, text="audit build b1."),
         create_request(46, "filtered_list", "state=failed&limit=5", 200, changes=[{"id": "b", "state": "failed"}]),
         {**create_request(51, "list", "", 503, retry_after_ms=100), "node": 1},
@@ -100,6 +103,7 @@ def add_builds(record: Record, events: list[Json]) -> None:
                 "files": [FILES[change] for change in (*assumed, head)],
                 "has_token": False,
                 "exposures": [],
+                "cache_writers": ["b1"] if "a" in assumed else [],
                 "start": funded_s + 0.2,
                 "end": released_s - 0.2,
                 "exit_status": {"passed": 0, "failed": 1}.get(result),
@@ -134,6 +138,7 @@ def create_record() -> Record:
     record.mirror_repairs = [{"node": "w", "file_count": 1, "is_repaired": True}]
     record.settings = {"lease_duration": 10, "lease_margin": 2, "max_pending_changes": 3}
     record.minority_outages = [{"start": 41.5, "end": 60, "isolated_nodes": [1]}]
+    record.link_faults = [{"surviving_nodes": [0], "time": 0.5}]
     record.upgrade_stages = [{"node": "w", "start": 0, "end": 30}]
     record.previous_release, record.upgrade_times = "0.2", {"coordinator-1": 1}
     record.restarts = [{"is_ready": True}]

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from audit.checks import check_record
 from audit.checks.promises import Promise
-from audit.record import Record
+from audit.record import TARGETS_FILE, Record
 from audit.tests.example_record import (
     create_connected_record,
     create_record,
@@ -77,7 +77,11 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_activity("build_stopped", result="lost"),
     ],
     Promise.TESTED_FILES: [edit_execution(files=[]), edit_execution(exit_status=None)],
-    Promise.NO_DEFECT: [lambda record: record.branch_commits["a"]["files"].append("t/a.defect"), inherit_defect],
+    Promise.NO_DEFECT: [
+        lambda record: record.branch_commits["a"]["files"].append("t/a.defect"),
+        lambda record: record.branch_commits["a"]["files"].append(TARGETS_FILE),
+        inherit_defect,
+    ],
     Promise.LINEAR: [edit_event(22, mainline_index=1), lambda record: record.mainline[1]["parents"].append("other")],
     Promise.LEDGER_BUDGET: [edit_event(0, budget=3)],
     Promise.WORKER_BUDGET: [repeat_execution],
@@ -193,6 +197,18 @@ MUTATIONS: dict[Promise, list[Mutation]] = {
         lambda record: record.final_queue.update(mainline={"health": "broken"}),
     ],
     Promise.SANDBOX: [edit_execution(exposures=["cluster/client.yaml"])],
+    Promise.CACHE: [
+        edit_execution(cache_writers=["b1"]),
+        edit_execution(exit_status=1),
+        edit_execution(files=["t/a.source", "t/unlanded.source"]),
+    ],
+    Promise.USER_TOKEN: [edit_request("revoked_token", status=200), edit_request("valid_token", status=401)],
+    Promise.LINK_FAULT: [
+        lambda record: record.link_faults[0].update(time=-4),
+        lambda record: record.link_faults[0].update(surviving_nodes=[0, 1]),
+    ],
+    Promise.SUSPECT_RELEASE: [edit_event(42, time_s=44), edit_event(42, type="unknown")],
+    Promise.PREREQUISITE: [edit_event(40, type="change_failed", reason="build_failed")],
     Promise.WORKER_TOKEN: [
         lambda record: record.revocation_times.update(w=25),
         insert_event(70, "session_opened", worker="w"),
