@@ -12,7 +12,8 @@ def check_failure_evidence(history: History) -> Cases:
     for build, funding in history.funded.items():
         result = history.finished[build]["result"]
         if (funding["kind"], result) == ("mainline_check", "passed"):
-            passed_checks.append(funding)
+            # Under rules version 1, a check builds every target and names none.
+            passed_checks.append({"targets": ["*"], **funding})
         elif result == "failed":
             failure_cursors[funding["head"]].append(funding["cursor"])
     for event in history.select_events("change_failed"):

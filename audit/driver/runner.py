@@ -18,6 +18,7 @@ from audit.driver.context import Context
 from audit.driver.coordinator_faults import wait_for_coordinators
 from audit.driver.gitea import Gitea
 from audit.driver.network import Network, create_routes
+from audit.driver.pull_requests import KINDS
 from audit.driver.remote import Remote
 from audit.driver.restore import (
     read_from_cursors,
@@ -88,7 +89,9 @@ def run_load(context: Context, options: Options, scenario: Scenario) -> None:
     def is_complete() -> bool:
         expected_names = {fault.__name__ for faults in scenario.faults_by_scope.values() for fault in faults}
         has_every_fault = expected_names <= {fault["name"] for fault in context.record.faults}
-        return (has_every_fault or bool(options.load_seconds)) and not context.cluster.previous_executables
+        has_every_kind = not context.gitea or set(KINDS) <= {entry["kind"] for entry in context.record.pull_requests}
+        is_covered = has_every_fault and has_every_kind
+        return (is_covered or bool(options.load_seconds)) and not context.cluster.previous_executables
 
     injectors = [partial(inject_faults, scope, faults) for scope, faults in scenario.faults_by_scope.items()]
     tasks: list[Task] = [*injectors, *scenario.clients, *scenario.extra_tasks]
