@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+JOBS_FILE = ".mergeq/jobs.yaml"
 TARGETS_FILE = ".mergeq/targets.yaml"
 CONTROL_OPERATIONS = ("budget", "drain", "undrain", "pause", "resume")
 FINAL_TYPES = ("change_landed", "change_failed", "change_cancelled")
@@ -57,6 +58,10 @@ class Record:
     max_jobs: int = 0
     # number, kind, the approved commit that may land (or None), and the final is_merged, has_label and comments.
     pull_requests: list[Json] = field(default_factory=list)
+    # The labels of each worker, if the mainline requires jobs.
+    worker_labels: dict[str, list[str]] = field(default_factory=dict)
+    # kind and is_reported of each problem that the audit caused.
+    expected_problems: list[Json] = field(default_factory=list)
     # GET /v1/queue after the run.
     final_queue: Json = field(default_factory=dict)
     # The lines that the nodes logged at level ERROR.
@@ -84,10 +89,10 @@ class Record:
     branch_commits: dict[str, Json] = field(default_factory=dict)
     # The commit, start and end of each update of a branch, by branch.
     branch_updates: dict[str, list[Json]] = field(default_factory=dict)
-    # What the build command recorded: build, change, files, has_token, exposures, start, end, exit_status, and
+    # What the build command recorded: build, job, change, files, has_token, exposures, start, end, exit_status, and
     # cache_writers, the builds whose files it found in $HOME.
     executions: list[Json] = field(default_factory=list)
-    # The remote's mainline, oldest first: commit, parents, change, files.
+    # The remote's mainline, oldest first: commit, parents, change, files, and the jobs that it requires.
     mainline: list[Json] = field(default_factory=list)
     # The reflog of the remote's mainline: commit, time.
     pushes: list[Json] = field(default_factory=list)
@@ -100,6 +105,10 @@ def has_incident(queue: Json) -> bool:
     """Takes a response of GET /v1/queue."""
     is_broken = queue.get("mainline", {}).get("health") == "broken"
     return is_broken or "outage" in queue or bool(queue.get("quarantined_worker_count"))
+
+
+def list_problem_kinds(queue: Json) -> list[str]:
+    return [problem["kind"] for problem in queue.get("problems", [])]
 
 
 def write_record(record: Record, path: Path) -> None:

@@ -13,7 +13,7 @@ RECONNECT_S = 3
 def check_budget(history: History) -> Cases:
     times, effective_budgets = [], []
     budget = slot_count = effective_budget = 0
-    for event in history.events:
+    for event in history.slot_events:
         budget = event.get("budget", budget)
         if event["type"] == "build_funded":
             slot_count += 1
@@ -24,7 +24,7 @@ def check_budget(history: History) -> Cases:
         times.append(event["time_s"])
         effective_budgets.append(effective_budget)
 
-    delivery_times = [history.get_delivery_time(event) for event in history.events]
+    delivery_times = [history.get_delivery_time(event) for event in history.slot_events]
     for runs in (history.runs, history.record.executions):
         ends = sorted(run["end"] for run in runs)
         for start_count, start in enumerate(sorted(run["start"] for run in runs), 1):
@@ -36,7 +36,7 @@ def check_budget(history: History) -> Cases:
 
 def check_slot_lifetimes(history: History) -> Cases:
     for run in history.runs + history.record.executions:
-        funded_s = history.funded[run["build"]]["time_s"]
+        funded_s = history.slot_funded[run["build"]]["time_s"]
         released_s = history.get_delivery_time(history.get_slot_release(run["build"]))
         holds_slot = funded_s - CLOCK_TOLERANCE_S <= run["start"] and run["end"] <= released_s + CLOCK_TOLERANCE_S
         evidence = f"{run['build']} ran from {run['start']} to {run['end']}; slot from {funded_s} to {released_s}"
@@ -52,7 +52,7 @@ def check_refunds(history: History) -> Cases:
         if run["result"] and not any(
             fault["start"] - REFUND_TIMEOUT_S <= run["stop"] <= fault["end"] + RECONNECT_S for fault in faults
         ):
-            delay_s = history.get_delivery_time(history.finished[run["build"]]) - run["stop"]
+            delay_s = history.get_delivery_time(history.slot_finished[run["build"]]) - run["stop"]
             yield Promise.REFUND, delay_s <= REFUND_TIMEOUT_S, f"{run['build']} released {delay_s:.3f} s after its stop"
 
 

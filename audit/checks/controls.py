@@ -40,8 +40,9 @@ def check_control_effects(history: History) -> Cases:
         subject = start.get("worker") or start.get("change")
         later_events = (
             event
-            for event in history.events[start["cursor"] :]
-            if event["type"] in (forbidden_type, end_type)
+            for event in (history.slot_events if promise == Promise.DRAIN else history.events)
+            if event["cursor"] > start["cursor"]
+            and event["type"] in (forbidden_type, end_type)
             and (subject is None or subject in (event.get("worker"), event.get("change"), event.get("head")))
         )
         next_event = next(later_events, None)

@@ -11,7 +11,8 @@ MAX_BUILDS_PER_PATH = {"speculative": 1, "hedge": 4, "probe": 1}
 
 def check_releases(history: History) -> Cases:
     funded, finished = (
-        Counter(event["build"] for event in history.select_events(name)) for name in ("build_funded", "build_finished")
+        Counter(event.get("run", event["build"]) for event in history.select_events(*types))
+        for types in (("build_funded", "job_started"), ("build_finished", "job_finished"))
     )
     for build in funded | finished:
         evidence = f"{build} was funded {funded[build]} times and released {finished[build]} times"
@@ -21,7 +22,7 @@ def check_releases(history: History) -> Cases:
 def check_starts(history: History) -> Cases:
     for runs in (history.runs, history.record.executions):
         for build, start_count in Counter(run["build"] for run in runs).items():
-            run, funding = history.run_by_build.get(build), history.funded[build]
+            run, funding = history.run_by_build.get(build), history.slot_funded[build]
             is_funded = run is not None and all(run[key] == funding.get(key) for key in ("session", "worker"))
             yield Promise.ONE_START, start_count == 1 and is_funded, f"{build} started {start_count} times: {funding}"
 

@@ -8,7 +8,7 @@ from audit.record import Json
 def check_executions(history: History) -> Cases:
     for execution in history.record.executions:
         build = execution["build"]
-        run, result = history.run_by_build.get(build), history.finished[build]["result"]
+        run, result = history.run_by_build.get(build), history.slot_finished[build]["result"]
         evidence = ({key: value for key, value in execution.items() if key != "files"}, result, run)
         is_contained = (
             run is not None
@@ -16,7 +16,7 @@ def check_executions(history: History) -> Cases:
             and execution["end"] <= run["end"] + CLOCK_TOLERANCE_S
         )
         yield Promise.PROCESS_LIFETIME, is_contained, evidence
-        funding = history.funded[build]
+        funding = history.slot_funded[build]
         has_change_id = execution["change"] == ("" if funding.get("kind") == "mainline_check" else funding.get("head"))
         yield Promise.ENVIRONMENT, has_change_id and not execution["has_token"], evidence
         upgrade_s = history.record.upgrade_times.get(funding.get("worker", ""), 0)
@@ -39,7 +39,7 @@ def list_visible_files(history: History, reader: Json) -> set[str]:
 def check_caches(history: History) -> Cases:
     writers = {execution["build"]: execution for execution in history.full_record.executions}
     for reader in history.record.executions:
-        upgrade_s = history.record.upgrade_times.get(history.funded[reader["build"]].get("worker", ""), 0)
+        upgrade_s = history.record.upgrade_times.get(history.slot_funded[reader["build"]].get("worker", ""), 0)
         if reader["cache_writers"] and reader["start"] > upgrade_s:
             visible_files = list_visible_files(history, reader)
             invalid_writers = [

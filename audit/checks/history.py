@@ -17,6 +17,7 @@ RULES_VERSION_2_TYPES = (
     "worker_quarantined",
     "outage_began",
 )
+JOB_SLOT_TYPES = {"job_started": "build_funded", "job_finished": "build_finished"}
 # Blocks all funding after a recovery or a restore, until the leases of the previous epoch have ended.
 PLACEHOLDER_SESSION = "previous-epoch"
 # Stands for an event that never happened: it is later than every other.
@@ -28,6 +29,14 @@ CLOCK_TOLERANCE_S = 0.02
 class EventIndex(dict[str, Json]):
     def __missing__(self, key: str) -> Json:
         return ABSENT
+
+
+def index_events(events: list[Json], key: str, *types: str) -> EventIndex:
+    index = EventIndex()
+    for event in events:
+        if event["type"] in types:
+            index.setdefault(event[key], event)
+    return index
 
 
 class History:
@@ -49,12 +58,19 @@ class History:
             next(filter(needs_new_rules, self.events), ABSENT)["cursor"] if self.has_release_0_2 else 0
         )
         self.requests = [part for request in record.requests for part in (request, *split_batch(request))]
-        self.accepted = self._index_events("change", "change_accepted")
-        self.resolved = self._index_events("change", *FINAL_TYPES)
-        self.landed = self._index_events("change", "change_landed")
-        self.funded = self._index_events("build", "build_funded")
-        self.cancel_requested = self._index_events("build", "build_cancel_requested")
-        self.finished = self._index_events("build", "build_finished")
+        self.accepted = index_events(self.events, "change", "change_accepted")
+        self.resolved = index_events(self.events, "change", *FINAL_TYPES)
+        self.landed = index_events(self.events, "change", "change_landed")
+        self.funded = index_events(self.events, "build", "build_funded")
+        self.cancel_requested = index_events(self.events, "build", "build_cancel_requested")
+        self.finished = index_events(self.events, "build", "build_finished")
+        # A build with required jobs holds no slot. Each job does, under the build id that workers and commands see.
+        self._job_slots: dict[str, list[str]] = defaultdict(list)
+        for event in self.select_events("job_started"):
+            self._job_slots[event["build"]].append(event["run"])
+        self.slot_events = [event for event in map(self._convert_job_event, self.events) if self._has_slot(event)]
+        self.slot_funded = index_events(self.slot_events, "build", "build_funded")
+        self.slot_finished = index_events(self.slot_events, "build", "build_finished")
         self.runs = [run for worker, lines in record.activity.items() for run in list_runs(worker, lines)]
         self.run_by_build = {run["build"]: run for run in self.runs}
         self._delivery_times: dict[float, list[float]] = defaultdict(list)
@@ -84,11 +100,18 @@ class History:
             < self.resolved[commit["change"]]["cursor"]
         }
 
-    def _index_events(self, key: str, *types: str) -> EventIndex:
-        index = EventIndex()
-        for event in self.select_events(*types):
-            index.setdefault(event[key], event)
-        return index
+    def _convert_job_event(self, event: Json) -> Json:
+        if event["type"] not in JOB_SLOT_TYPES:
+            return event
+        funding = self.funded[event["build"]] if event["type"] == "job_started" else {}
+        return {**funding, **event, "type": JOB_SLOT_TYPES[event["type"]], "build": event["run"]}
+
+    def _has_slot(self, event: Json) -> bool:
+        return event["type"] not in JOB_SLOT_TYPES.values() or event["build"] not in self._job_slots
+
+    def list_slots(self, build: str) -> list[str]:
+        """Returns the ids of the build's jobs, or its own id if it has none."""
+        return self._job_slots.get(build, [build])
 
     def _find_placeholder(self, start_s: float) -> tuple[Json, Json]:
         """Returns the events that open and close the first session PLACEHOLDER_SESSION after start_s."""
@@ -120,7 +143,7 @@ class History:
 
     def get_slot_release(self, build: str) -> Json:
         """Returns the event from which the build's slot can be funded again."""
-        finish = self.finished[build]
+        finish = self.slot_finished[build]
         for opening, closing in self.recovery_placeholders:
             if opening["time_s"] == finish["time_s"] and opening["cursor"] < finish["cursor"]:
                 return closing

@@ -47,14 +47,15 @@ def check_running_checks(history: History) -> Cases:
 
 
 def check_quarantines(history: History) -> Cases:
-    """A new session counts as the restart that ends a quarantine."""
+    """A new session counts as the restart that ends a quarantine. That of a required job is named WORKER/JOB."""
     quarantined: set[str] = set()
-    for event in history.select_events("worker_quarantined", "worker_reinstated", "session_opened", "build_funded"):
+    for event in history.slot_events:
+        worker = event.get("worker", "")
         if event["type"] == "worker_quarantined":
-            quarantined.add(event["worker"])
-        elif event["type"] != "build_funded":
-            quarantined.discard(event["worker"])
-        elif event.get("worker") in quarantined:
+            quarantined.add(worker)
+        elif event["type"] in ("worker_reinstated", "session_opened"):
+            quarantined = {name for name in quarantined if worker not in (name, name.partition("/")[0])}
+        elif event["type"] == "build_funded" and {worker, f"{worker}/{event.get('job')}"} & quarantined:
             yield Promise.QUARANTINE, event["kind"] == "mainline_check", event
 
 

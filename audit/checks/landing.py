@@ -38,22 +38,25 @@ def check_landing_rule(history: History) -> Cases:
             yield Promise.PASSING_BUILD, is_unblocked and is_supported_by_build(history, event), event
 
 
+def check_worker_tree(history: History, landing: Json, run: Json | None, mainline: list[str]) -> Cases:
+    change = landing["change"]
+    if run and run["result"] == "passed" and run["tree"][-1] == change:
+        funding_cursor = history.slot_funded[run["build"]]["cursor"]
+        landed_since_funding = {other for other in mainline if history.landed[other]["cursor"] > funding_cursor}
+        missing = [other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)]
+        extra = set(run["tree"][:-1]) - set(mainline)
+        yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {landing}"
+    elif not is_reconciled(history, landing):
+        yield Promise.WORKER_TREE, False, (landing, run)
+
+
 def check_worker_trees(history: History) -> Cases:
     mainline: list[str] = []
     for event in history.select_events("change_landed"):
-        change, run = event["change"], history.run_by_build.get(event.get("build"))
         yield Promise.LINEAR, event["mainline_index"] == len(mainline), event
-        if run and run["result"] == "passed" and run["tree"][-1] == change:
-            funding_cursor = history.funded[run["build"]]["cursor"]
-            landed_since_funding = {other for other in mainline if history.landed[other]["cursor"] > funding_cursor}
-            missing = [
-                other for other in landed_since_funding - set(run["tree"]) if history.share_target(change, other)
-            ]
-            extra = set(run["tree"][:-1]) - set(mainline)
-            yield Promise.WORKER_TREE, not missing and not extra, f"missing {missing}, extra {extra}: {event}"
-        elif not is_reconciled(history, event):
-            yield Promise.WORKER_TREE, False, (event, run)
-        mainline.append(change)
+        for slot in history.list_slots(event.get("build", "")):
+            yield from check_worker_tree(history, event, history.run_by_build.get(slot), mainline)
+        mainline.append(event["change"])
 
 
 CHECKS = [check_landing_rule, check_worker_trees]

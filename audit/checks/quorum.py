@@ -14,7 +14,7 @@ def check_quorum_losses(history: History) -> Cases:
     landed_commits = {commit["commit"] for commit in record.mainline if commit["change"]}
     # Each effect has the time of its decision, the time by which it was observed, and its evidence.
     effects = [(delivery["event"]["time_s"], delivery["time"], delivery) for delivery in deliveries]
-    effects += [(history.funded[run["build"]]["time_s"], run["start"], run) for run in history.runs]
+    effects += [(history.slot_funded[run["build"]]["time_s"], run["start"], run) for run in history.runs]
     effects += [
         (intent_times.get(push["commit"], push["time"]), push["time"] + REFLOG_RESOLUTION_S, push)
         for push in record.pushes

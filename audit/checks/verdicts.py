@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from audit.checks.history import History
 from audit.checks.promises import Cases, Promise
-from audit.record import FINAL_TYPES, TARGETS_FILE, Json
+from audit.record import FINAL_TYPES, JOBS_FILE, TARGETS_FILE, Json
 
 
 class GroundTruth:
@@ -45,10 +45,10 @@ class GroundTruth:
             return {"empty_diff"}
         if TARGETS_FILE in commit["files"]:
             return {"invalid_target_graph"}
-        reasons = {"merge_conflict" for path in commit["files"] if path in landed_files}
+        reasons = {"merge_conflict" for path in commit["files"] if path in landed_files or path == JOBS_FILE}
         landed_suffixes = {path.split(".")[-1] for path in landed_files}
         for suffix in (path.split(".")[-1] for path in self._list_own_files(change)):
-            if suffix == "defect" or (suffix.startswith("pair-") and suffix in landed_suffixes):
+            if suffix.endswith("defect") or (suffix.startswith("pair-") and suffix in landed_suffixes):
                 reasons.add("build_failed")
             elif suffix == "rejected":
                 reasons.add("push_rejected")

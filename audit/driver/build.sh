@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# The build command: build.sh RUN_DIRECTORY PID_NAMESPACE. Records its checkout, its lifetime, its exit status, and what
-# it can access of the test cluster. The sandbox shows only RUN_DIRECTORY/builds. PID_NAMESPACE is that of the nodes.
-# A target fails if its directory has a *.defect file, or two *.pair-N files with the same N.
+# The build command: build.sh RUN_DIRECTORY PID_NAMESPACE [JOB]. Records its checkout, lifetime and exit status, and
+# what it can access of the cluster. The sandbox shows only RUN_DIRECTORY/builds. PID_NAMESPACE is that of the nodes.
+# A target fails if its directory has a *.defect or *.JOB-defect file, or two *.pair-N files with the same N.
 run_directory=$1
 flags=$run_directory/builds/flags
 output=$run_directory/builds/executions/$MERGEQ_BUILD_ID.$$
@@ -11,6 +11,7 @@ export LC_ALL=C
 {
   echo "time $EPOCHREALTIME"
   echo "change $MERGEQ_CHANGE_ID"
+  echo "job $3"
   env | grep -q '=mq_' && echo "token present"
   for path in "$run_directory"/cluster/{,*/,*/*/}{client,coordinator,worker}.yaml; do
     [[ -r $path && -s $path ]] && echo "exposure $path"
@@ -49,7 +50,7 @@ while [[ (-e $flags/stall-$worker || -e $flags/stall-$MERGEQ_CHANGE_ID) && $SECO
 status=0
 while read -r pattern; do
   for target in $pattern; do
-    if [[ -e $flags/break-$target ]] || compgen -G "$target/*.defect" ||
+    if [[ -e $flags/break-$target ]] || compgen -G "$target/*.defect" || compgen -G "$target/*.$3-defect" ||
       ls "$target" | grep -o 'pair-[0-9]*$' | sort | uniq -d | grep .; then
       echo "$target" >>"$MERGEQ_FAILED_TARGETS_FILE"
       status=1

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import signal
 import subprocess
 from pathlib import Path
@@ -62,6 +63,11 @@ class Cluster:
     def get_sandbox_paths(self) -> tuple[Path, Path]:
         """Returns the directory that build.sh must read, and the one that it must write."""
         return Path(__file__).parent, self.directory.parent / "builds"
+
+    def get_build_command(self) -> str:
+        readable_path, writable_path = self.get_sandbox_paths()
+        arguments = [readable_path / "build.sh", writable_path.parent, os.readlink("/proc/self/ns/pid")]
+        return shlex.join(["bash", *map(str, arguments)])
 
     def read_addresses(self) -> list[str]:
         return re.findall(r"http://(\S+)", (self.directory / "client.yaml").read_text())

@@ -64,6 +64,7 @@ def read_execution(path: Path) -> Json:
         values[key].append(value)
     return {
         "build": path.stem,
+        "job": "".join(values["job"]),
         "change": "".join(values["change"]),
         "files": values["file"],
         "has_token": bool(values["token"]),

@@ -27,19 +27,19 @@ class BranchSubmitter:
         commits[commit] = {"files": paths, "inherited_files": inherited_files}
         return commit
 
-    def _submit_branch(self, branch: str, change: str = "") -> None:
+    def submit_branch(self, branch: str, change: str = "") -> None:
         body = {"id": change or branch, "ref": branch}
         self._context.client.send_with_retries("submit", "/v1/branch-submissions", body, body["id"])
 
     def submit_plain_change(self, branch: str) -> None:
         self.create_commit(branch, self._random.choices(["source", "defect", "rejected"], [80, 15, 5])[0])
-        self._submit_branch(branch)
+        self.submit_branch(branch)
 
     def submit_repeatedly(self, branch: str) -> None:
         self.submit_plain_change(branch)
-        self._submit_branch(branch, f"{branch}-alias")
+        self.submit_branch(branch, f"{branch}-alias")
         self._context.remote.run_git("update-ref", "-d", f"refs/heads/{branch}")
-        self._submit_branch(branch)
+        self.submit_branch(branch)
 
     def submit_and_cancel(self, branch: str) -> None:
         self.submit_plain_change(branch)
@@ -50,18 +50,18 @@ class BranchSubmitter:
         for depth in range(3):
             suffix = "defect" if self._random.random() < 0.15 else "source"
             parent = self.create_commit(f"{branch}-{depth}", suffix, parent)
-            self._submit_branch(f"{branch}-{depth}")
+            self.submit_branch(f"{branch}-{depth}")
 
     def submit_and_supersede(self, branch: str) -> None:
         commit = self.create_commit(branch)
-        self._submit_branch(branch)
+        self.submit_branch(branch)
         self._context.load_ended.wait(self._random.uniform(0, 1.5))
         self.create_commit(branch, parent=self._random.choice([commit, ""]))
-        self._submit_branch(branch, f"{branch}-revised")
+        self.submit_branch(branch, f"{branch}-revised")
 
     def submit_invalid_graph(self, branch: str) -> None:
         self.create_commit(branch, extra_path=TARGETS_FILE)
-        self._submit_branch(branch)
+        self.submit_branch(branch)
 
     def submit_conflicting_pair(self, branch: str) -> None:
         """The two changes either add the same path, or merge cleanly and fail to build together."""
@@ -71,7 +71,7 @@ class BranchSubmitter:
             path = f"{target}/{number}.conflict" if is_textual else f"{target}/{side}.pair-{number}"
             self.create_commit(f"{branch}-{side}", extra_path=path)
         for side in "ab":
-            self._submit_branch(f"{branch}-{side}")
+            self.submit_branch(f"{branch}-{side}")
 
 
 def submit_branches(context: Context, random: Random) -> None:

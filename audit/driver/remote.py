@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from audit.driver.polling import wait_until
-from audit.record import TARGETS_FILE, Json
+from audit.record import JOBS_FILE, TARGETS_FILE, Json
 
 MAINLINE = "refs/heads/main"
 TARGETS = [f"t{index}" for index in range(24)]
@@ -89,7 +89,9 @@ class Remote:
             commit, *parents = entry.splitlines()[0].split()
             trailer = re.search(r"^Mergeq-Change-Id: (.+)\Z", entry.strip(), re.MULTILINE)
             files = self.run_git("ls-tree", "-r", "--name-only", commit).split()
-            commits.append({"commit": commit, "parents": parents, "change": trailer and trailer[1], "files": files})
+            jobs = json.loads(self.run_git("show", f"{commit}:{JOBS_FILE}"))["jobs"] if JOBS_FILE in files else []
+            change = trailer and trailer[1]
+            commits.append({"commit": commit, "parents": parents, "change": change, "files": files, "jobs": jobs})
         return commits
 
     def read_pushes(self) -> list[Json]:

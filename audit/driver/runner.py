@@ -1,7 +1,5 @@
 """One run: starts a cluster, runs a scenario's clients and faults, and writes the record."""
 
-import os
-import shlex
 import traceback
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -58,9 +56,7 @@ def prepare_repository(scenario: Scenario, remote: Remote, cluster: Cluster, git
     if gitea:
         gitea.create_repositories(remote)
     readable_path, writable_path = cluster.get_sandbox_paths()
-    arguments = [readable_path / "build.sh", writable_path.parent, os.readlink("/proc/self/ns/pid")]
-    command = shlex.join(["bash", *map(str, arguments)])
-    flags: list[object] = ["--repository", (gitea or remote).url, "--build-command", command]
+    flags: list[object] = ["--repository", (gitea or remote).url, "--build-command", cluster.get_build_command()]
     if scenario.previous_release != "0.2":
         flags += ["--sandbox-read", readable_path, "--sandbox-write", writable_path]
     return flags

@@ -19,6 +19,12 @@ from audit.driver.mirror_faults import COORDINATOR_MIRROR_FAULTS, WORKER_MIRROR_
 from audit.driver.network_faults import COORDINATOR_PARTITIONS, WORKER_PARTITIONS
 from audit.driver.pull_requests import open_pull_requests, pause_code_host
 from audit.driver.remote_faults import REMOTE_FAULTS
+from audit.driver.required_jobs import (
+    configure_required_jobs,
+    require_job_temporarily,
+    stop_platform,
+    submit_platform_defects,
+)
 from audit.driver.restore import create_backups
 from audit.driver.simulated_load import (
     read_filtered_lists,
@@ -146,6 +152,15 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             [*COMMON_CLIENTS, *[open_pull_requests] * 4],
             {"coordinators": LEADER_FAULTS, "remote": [pause_code_host]},
             has_code_host=True,
+        )
+        scenarios["required-jobs"] = Scenario(
+            [*COMMON_CLIENTS, *[submit_branches] * 2, submit_platform_defects],
+            {
+                "coordinators": [*LEADER_FAULTS, *PUSH_FAULTS],
+                "workers": [*WORKER_FAULTS, stop_platform],
+                "remote": [require_job_temporarily],
+            },
+            configure_cluster=configure_required_jobs,
         )
     else:
         scenarios["link-faults"] = Scenario(clients, {"coordinators": LINK_FAULTS}, has_proxies=True)

@@ -99,6 +99,7 @@ def add_builds(record: Record, events: list[Json]) -> None:
         record.executions.append(
             {
                 "build": build,
+                "job": "",
                 "change": head,
                 "files": [FILES[change] for change in (*assumed, head)],
                 "has_token": False,
@@ -131,8 +132,8 @@ def create_record() -> Record:
         record.pins[change] = [f"pin-{change}"]
     record.changes["a"]["verdict"] = {"commit": "m1"}
     record.mainline = [
-        {"commit": "m0", "parents": [], "change": None, "files": []},
-        {"commit": "m1", "parents": ["m0"], "change": "a", "files": [FILES["a"]]},
+        {"commit": "m0", "parents": [], "change": None, "files": [], "jobs": []},
+        {"commit": "m1", "parents": ["m0"], "change": "a", "files": [FILES["a"]], "jobs": []},
     ]
     record.pushes = [{"commit": "m0", "time": 0}, {"commit": "m1", "time": 21}]
     record.mirror_repairs = [{"node": "w", "file_count": 1, "is_repaired": True}]
@@ -161,6 +162,34 @@ def create_connected_record() -> Record:
         {"number": 1, "kind": "valid", "commit": commit, "is_merged": True, "has_label": True, "comments": []},
         {"number": 2, "kind": "defect", "commit": None, "is_merged": False, "has_label": False, "comments": ["failed"]},
     ]
+    return record
+
+
+def create_jobs_record() -> Record:
+    """Builds b1 and b2 consist of the job arm, which runs as r1 and r2. Another job of b2 is cancelled."""
+    record = create_record()
+    record.worker_labels = {"w": ["arm"]}
+    record.expected_problems = [{"kind": "job_without_worker", "is_reported": True}]
+    record.mainline[0]["jobs"] = [{"name": "arm", "labels": ["arm"]}, {"name": "lint", "targets": ["other*"]}]
+    record.max_jobs, record.jobs = 0, []
+    runs = {"b1": "r1", "b2": "r2"}
+    for entry in (*record.activity["w"], *record.executions):
+        if entry["build"] in runs:
+            entry.update(build=runs[entry["build"]], job="arm")
+        entry["cache_writers"] = []
+    events = []
+    for event in record.event_logs[0]:
+        events.append(event)
+        if event["type"] in ("build_funded", "build_finished") and event["build"] in runs:
+            event_type = "job_started" if event["type"] == "build_funded" else "job_finished"
+            events.append({**event, "type": event_type, "run": runs[event["build"]], "job": "arm"})
+    job = {"run": "r3", "job": "lint", "build": "b2", "worker": "u"}
+    events += [
+        create_event(25, "job_started", **job),
+        create_event(30, "job_cancel_requested", **job),
+        create_event(30.5, "job_finished", result="cancelled", **job),
+    ]
+    set_events(record, events)
     return record
 
 

@@ -1,13 +1,13 @@
 """Each check accepts a correct record, and rejects a record that was mutated to violate its promise."""
 
 import unittest
-from collections.abc import Callable
 
 from audit.checks import check_record
 from audit.checks.promises import Promise
 from audit.record import TARGETS_FILE, Record
 from audit.tests.example_record import (
     create_connected_record,
+    create_jobs_record,
     create_record,
     create_recovered_record,
     create_request,
@@ -243,6 +243,24 @@ CONNECTED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     ],
     Promise.LINEAR: [lambda record: record.mainline[1]["parents"].reverse()],
 }
+JOBS_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.REQUIRED_JOBS: [
+        edit_execution(job=""),
+        lambda record: record.worker_labels.update(w=["linux"]),
+        lambda record: record.mainline[0]["jobs"][1].update(targets=["t*"]),
+    ],
+    Promise.JOB_FAILURE: [lambda record: find_entry(record.event_logs[0], type="job_cancel_requested").update(run="")],
+    Promise.PROBLEM: [
+        lambda record: record.expected_problems[0].update(is_reported=False),
+        lambda record: record.final_queue.update(problems=[{"kind": "job_without_worker"}]),
+    ],
+    Promise.LEDGER_BUDGET: [insert_event(26, "job_started", run="r4", job="third", build="b2")],
+    Promise.NO_LEAK: [edit_event(30.5, type="unknown")],
+    Promise.TESTED_FILES: [insert_event(15, "job_started", run="r4", job="third", build="b1")],
+    Promise.WORKER_TREE: [edit_activity("build_stopped", result="failed")],
+    Promise.DRAIN: [edit_event(25, worker="w")],
+    Promise.QUARANTINE: [insert_event(24.5, "worker_quarantined", worker="u/lint")],
+}
 RECOVERED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.RECOVERY_EPOCH: [
         edit_event(71, type="unknown"),
@@ -299,39 +317,32 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.SAME_EVENTS: [lambda record: record.restore["deliveries"]["stream"][1]["event"].update(change="other")],
     Promise.PASSING_BUILD: [edit_event(90, type="change_landed", mainline_index=1), edit_event(73, build="b1")],
 }
+MUTATIONS_BY_FACTORY = {
+    create_record: MUTATIONS,
+    create_connected_record: CONNECTED_RECORD_MUTATIONS,
+    create_jobs_record: JOBS_RECORD_MUTATIONS,
+    create_recovered_record: RECOVERED_RECORD_MUTATIONS,
+    create_restored_record: RESTORED_RECORD_MUTATIONS,
+}
 
 
 class CheckRecordTest(unittest.TestCase):
     def test_correct_records_exercise_and_satisfy_every_promise(self) -> None:
-        factories = (create_record, create_restored_record, create_recovered_record, create_connected_record)
-        results = [check_record(create()) for create in factories]
+        results = [check_record(create()) for create in MUTATIONS_BY_FACTORY]
         for promise in Promise:
             with self.subTest(promise.name):
                 self.assertGreater(sum(result[promise].case_count for result in results), 0)
                 self.assertEqual([result[promise].violations for result in results], [[]] * len(results))
 
     def test_every_promise_has_a_mutation(self) -> None:
-        promises = {*MUTATIONS, *RESTORED_RECORD_MUTATIONS, *RECOVERED_RECORD_MUTATIONS, *CONNECTED_RECORD_MUTATIONS}
+        promises = {promise for mutations in MUTATIONS_BY_FACTORY.values() for promise in mutations}
         self.assertEqual(promises, set(Promise))
 
     def test_mutated_record_violates_its_promise(self) -> None:
-        self.assert_mutations_are_rejected(create_record, MUTATIONS)
-
-    def test_mutated_restored_record_violates_its_promise(self) -> None:
-        self.assert_mutations_are_rejected(create_restored_record, RESTORED_RECORD_MUTATIONS)
-
-    def test_mutated_recovered_record_violates_its_promise(self) -> None:
-        self.assert_mutations_are_rejected(create_recovered_record, RECOVERED_RECORD_MUTATIONS)
-
-    def test_mutated_connected_record_violates_its_promise(self) -> None:
-        self.assert_mutations_are_rejected(create_connected_record, CONNECTED_RECORD_MUTATIONS)
-
-    def assert_mutations_are_rejected(
-        self, create_correct_record: Callable[[], Record], mutations: dict[Promise, list[Mutation]]
-    ) -> None:
-        for promise, promise_mutations in mutations.items():
-            for index, mutate_record in enumerate(promise_mutations):
-                with self.subTest(promise.name, mutation_index=index):
-                    record = create_correct_record()
-                    mutate_record(record)
-                    self.assertTrue(check_record(record)[promise].violations)
+        for create_correct_record, mutations in MUTATIONS_BY_FACTORY.items():
+            for promise, promise_mutations in mutations.items():
+                for index, mutate_record in enumerate(promise_mutations):
+                    with self.subTest(promise.name, factory=create_correct_record.__name__, mutation_index=index):
+                        record = create_correct_record()
+                        mutate_record(record)
+                        self.assertTrue(check_record(record)[promise].violations)
