@@ -2,9 +2,15 @@
 
 from audit.checks.history import CLOCK_TOLERANCE_S, History
 from audit.checks.promises import Cases, Promise
+from audit.record import Json
 
 REFLOG_RESOLUTION_S = 1
 DEFINITE_STATUSES = (200, 404, 409)
+
+
+def list_quorum_requests(history: History) -> list[Json]:
+    """A coordinator issues a session token by itself, without reading or changing the queue."""
+    return [request for request in history.record.requests if request["operation"] != "open_session"]
 
 
 def check_quorum_losses(history: History) -> Cases:
@@ -21,7 +27,7 @@ def check_quorum_losses(history: History) -> Cases:
         if push["commit"] in landed_commits
     ]
     for loss in record.quorum_losses:
-        for request in record.requests:
+        for request in list_quorum_requests(history):
             if loss["start"] < request["start"] and request["end"] < loss["end"]:
                 yield Promise.NO_QUORUM_REQUEST, request["status"] not in DEFINITE_STATUSES, request
         progress = [
@@ -34,7 +40,7 @@ def check_quorum_losses(history: History) -> Cases:
 
 def check_isolated_coordinators(history: History) -> Cases:
     for outage in history.record.minority_outages:
-        for request in history.record.requests:
+        for request in list_quorum_requests(history):
             is_during_outage = outage["start"] < request["start"] and request["end"] < outage["end"]
             if is_during_outage and request["node"] in outage["isolated_nodes"]:
                 yield Promise.ISOLATED_REQUEST, request["status"] not in DEFINITE_STATUSES, request
