@@ -2,21 +2,26 @@
 
 from audit.checks.history import ABSENT, History
 from audit.checks.promises import Cases, Promise
-from audit.record import FINAL_TYPES
+from audit.record import FINAL_TYPES, Json
 
 RELEASE_TIMEOUT_S = 2
 
 
 def check_suspect_releases(history: History) -> Cases:
+    """A conflicting change that is already held counts as a former dependency until its own hold ends."""
     hold_ends = history.select_events("change_released", *FINAL_TYPES)
+
+    def find_hold_end(change: str, cursor: int) -> Json:
+        return next((event for event in hold_ends if event["change"] == change and event["cursor"] > cursor), ABSENT)
+
     for hold in history.select_events("change_held"):
         if hold.get("reason") != "suspected":
             continue
         change, cursor = hold["change"], hold["cursor"]
-        predecessors = history.order.list_predecessors(change, cursor - 1)
-        verdicts = [history.resolved[other] for other in predecessors if history.share_target(change, other)]
-        ready_s = max(map(history.get_delivery_time, [hold, *verdicts]))
-        end = next((event for event in hold_ends if event["change"] == change and event["cursor"] > cursor), ABSENT)
+        awaited = {other: history.resolved[other] for other in history.order.list_predecessors(change, cursor - 1)}
+        awaited |= {other: find_hold_end(other, cursor) for other in history.order.get_held(cursor) - {change}}
+        events = [event for other, event in awaited.items() if history.share_target(change, other)]
+        ready_s, end = max(map(history.get_delivery_time, [hold, *events])), find_hold_end(change, cursor)
         if not history.overlaps_coordinator_fault({"start": ready_s, "end": ready_s + RELEASE_TIMEOUT_S}):
             yield Promise.SUSPECT_RELEASE, end["time_s"] <= ready_s + RELEASE_TIMEOUT_S, (hold, ready_s, end)
 
