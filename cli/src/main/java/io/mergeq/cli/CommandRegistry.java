@@ -15,6 +15,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("demo", "demo.DemoCommand");
         CLASS_NAMES.put("cluster", "cluster.ClusterCommand");
         CLASS_NAMES.put("connect", "cluster.ConnectCommand");
+        CLASS_NAMES.put("disconnect", "cluster.DisconnectCommand");
         CLASS_NAMES.put("coordinator", "node.CoordinatorCommand");
         CLASS_NAMES.put("worker", "node.WorkerCommand");
         CLASS_NAMES.put("job", "node.JobCommand");
@@ -28,6 +29,7 @@ final class CommandRegistry {
         CLASS_NAMES.put("explain", "client.ExplainCommand");
         CLASS_NAMES.put("list", "client.ListCommand");
         CLASS_NAMES.put("statistics", "client.StatisticsCommand");
+        CLASS_NAMES.put("shadow-report", "client.ShadowReportCommand");
         CLASS_NAMES.put("web", "client.WebCommand");
         CLASS_NAMES.put("logs", "client.LogsCommand");
         CLASS_NAMES.put("cancel", "client.CancelCommand");

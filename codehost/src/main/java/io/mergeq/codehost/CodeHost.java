@@ -11,7 +11,7 @@ import java.util.Optional;
  * The pull requests of one repository. Implementations are thread-safe. Methods block, and throw a
  * {@link CodeHostException} if the host is unavailable, refuses the request or limits its rate.
  */
-public interface CodeHost {
+public interface CodeHost extends MergeLookup {
     /** The name of the status that mergeq sets. It never counts as a required check. */
     String STATUS_NAME = "mergeq";
 
@@ -96,6 +96,9 @@ public interface CodeHost {
     BranchUsage readBranchUsage(PullRequest pullRequest, String branch);
 
     void deleteBranch(String branch);
+
+    /** Throws unless the credentials can read pull requests. */
+    void requireReadAccess();
 
     /**
      * Returns what the repository needs for the queue to work.

@@ -59,7 +59,7 @@ public final class JsonClient {
 
     /** Returns a client that resolves paths against the repository of {@code config}. */
     public static JsonClient forRepository(CodeHostConfig config, Supplier<String> bearerToken) {
-        return new JsonClient(config.getApiUrl() + "/repos/" + config.repository(), bearerToken);
+        return new JsonClient(config.getRepositoryApiUrl(), bearerToken);
     }
 
     /** Percent-encodes {@code text} as a path segment or a query value. */

@@ -2,6 +2,8 @@ package io.mergeq.codehost;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * A setting of the repository that the queue needs.
  *
  * @param description the expected state, worded so that an administrator can establish it
- * @param repair establishes that state; null if only a person can
+ * @param repair establishes that state, and returns what it modified; null if only a person can
  */
 public record SetupRequirement(
-        String description, BooleanSupplier check, @Nullable Runnable repair) {
+        String description, BooleanSupplier check, @Nullable Supplier<List<SetupChange>> repair) {
     /** What {@link #evaluate} found. */
     public enum State {
         OK,
@@ -37,13 +39,13 @@ public record SetupRequirement(
                 .map(rule -> new SetupRequirement("no rule that mergeq cannot apply: " + rule, () -> false, null));
     }
 
-    /** Checks the requirement, and if {@code repairs} is set, repairs it where possible. */
-    public Result evaluate(boolean repairs) {
+    /** Checks the requirement, and if {@code repairs} is set, repairs it where possible and tells {@code recorder} how. */
+    public Result evaluate(boolean repairs, Consumer<SetupChange> recorder) {
         State state = State.UNKNOWN;
         try {
             state = check.getAsBoolean() ? State.OK : State.MISSING;
             if (state == State.MISSING && repairs && repair != null) {
-                repair.run();
+                repair.get().forEach(recorder);
                 state = check.getAsBoolean() ? State.CONFIGURED : State.MISSING;
             }
             return new Result(description, state, null);

@@ -23,7 +23,8 @@ public record CodeHostConfig(
         Token webhookSecret,
         Duration pollInterval,
         CodeHostCredentials credentials,
-        Optional<SignInConfig> signIn) {
+        Optional<SignInConfig> signIn,
+        Mode mode) {
     public static final String DEFAULT_LABEL = "mergeq";
 
     private static final Pattern REPOSITORY = Pattern.compile("\\w[\\w.-]*/[\\w.-]+");
@@ -53,9 +54,26 @@ public record CodeHostConfig(
         }
     }
 
+    /** What the cluster does on the host. */
+    public enum Mode {
+        /** It lands labelled pull requests. */
+        LIVE,
+        /** It builds what others merge, and writes nothing. */
+        SHADOW;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public boolean isShadow() {
+        return mode == Mode.SHADOW;
+    }
+
     public CodeHostConfig withCredentials(CodeHostCredentials newCredentials) {
         return new CodeHostConfig(
-                type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials, signIn);
+                type, url, repository, label, publicUrl, webhookSecret, pollInterval, newCredentials, signIn, mode);
     }
 
     /** Returns the root of the REST API, without a trailing slash. */
@@ -66,6 +84,10 @@ public record CodeHostConfig(
         boolean hostedByGitHub =
                 url.getHost().equals("github.com") || url.getHost().endsWith(".ghe.com");
         return URI.create(hostedByGitHub ? "https://api." + url.getHost() : url + "/api/v3");
+    }
+
+    public String getRepositoryApiUrl() {
+        return getApiUrl() + "/repos/" + repository;
     }
 
     /** Parses a URL to which secrets may be sent, and removes its trailing slashes. */
@@ -113,7 +135,9 @@ public record CodeHostConfig(
                 section.requireValue("webhook_secret", Token::parse),
                 section.findValue("poll_interval", Values::parseDuration).orElse(type.getDefaultPollInterval()),
                 CodeHostCredentials.read(section, type),
-                section.findSection("sign_in", SignInConfig::read));
+                section.findSection("sign_in", SignInConfig::read),
+                section.findValue("mode", text -> Values.parseChoice(text, Mode.values()))
+                        .orElse(Mode.LIVE));
     }
 
     YamlDocument toYaml() {
@@ -125,7 +149,8 @@ public record CodeHostConfig(
                 .putField("public_url", publicUrl)
                 .putField("webhook_secret", webhookSecret.value())
                 .putField("poll_interval", pollInterval)
-                .putFieldIfPresent("sign_in", signIn.map(SignInConfig::toYaml));
+                .putFieldIfPresent("sign_in", signIn.map(SignInConfig::toYaml))
+                .putFieldIfPresent("mode", Optional.of(mode).filter(Mode.SHADOW::equals));
         return credentials instanceof CodeHostCredentials.App app
                 ? document.putField("app_id", app.id()).putField("app_private_key", app.privateKeyFile())
                 : document.putField(

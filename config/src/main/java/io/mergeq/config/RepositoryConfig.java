@@ -32,6 +32,21 @@ public record RepositoryConfig(
         return new RepositoryConfig(url, targetCommand, targetTimeout, newLanding, Optional.of(newCodeHost), sandbox);
     }
 
+    /** Only a code host needs the fence to be a branch. */
+    public RepositoryConfig withoutCodeHost() {
+        LandingConfig newLanding = new LandingConfig(
+                landing.mergeMethod(),
+                landing.committer(),
+                landing.signingKey(),
+                landing.minPushInterval(),
+                LandingConfig.DEFAULT.fenceRef());
+        return new RepositoryConfig(url, targetCommand, targetTimeout, newLanding, Optional.empty(), sandbox);
+    }
+
+    public boolean isShadow() {
+        return codeHost.filter(CodeHostConfig::isShadow).isPresent();
+    }
+
     public RepositoryConfig withSandbox(SandboxConfig newSandbox) {
         return new RepositoryConfig(url, targetCommand, targetTimeout, landing, codeHost, newSandbox);
     }

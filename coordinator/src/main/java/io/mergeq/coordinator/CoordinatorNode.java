@@ -24,14 +24,17 @@ import io.mergeq.coordinator.landing.Lander;
 import io.mergeq.coordinator.landing.LanderThread;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.coordinator.landing.LandingQueue;
+import io.mergeq.coordinator.landing.ShadowLandingRepository;
 import io.mergeq.coordinator.logs.BuildLogReader;
 import io.mergeq.coordinator.logs.ClusterLogStore;
+import io.mergeq.coordinator.pullrequests.DisconnectedCheck;
 import io.mergeq.coordinator.pullrequests.GitCredentialRefresher;
 import io.mergeq.coordinator.pullrequests.PullRequestService;
 import io.mergeq.coordinator.rpc.PeerClient;
 import io.mergeq.coordinator.rpc.PeerEndpoint;
 import io.mergeq.coordinator.rpc.WorkerAuthenticator;
 import io.mergeq.coordinator.rpc.WorkerEndpoint;
+import io.mergeq.coordinator.shadow.MergeFollower;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.git.Mirror;
@@ -46,8 +49,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** One running coordinator: its store, state thread, Raft node, gRPC server and HTTP server. */
@@ -159,26 +164,41 @@ public final class CoordinatorNode implements AutoCloseable {
         RepositoryConfig repository = config.repository().get();
         Optional<CodeHost> codeHost =
                 repository.codeHost().map(host -> CodeHosts.createClient(host, repository.landing()));
-        Mirror mirror = Mirror.open(
+        Mirror writableMirror = Mirror.open(
                 config.dataDirectory().resolve("mirror"),
                 repository.url(),
                 codeHost.flatMap(host -> host.getReadLimits().gitReadsPerSecond()));
+        Mirror mirror = repository.isShadow() ? writableMirror.withoutPushes() : writableMirror;
         codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
         addCloseAction(TargetGraphCheck.start(repository, service, targets, health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
+        LandingQueue landingQueue = LandingQueue.of(service, store::findSubmission);
+        MainlineInspector inspector = new MainlineInspector(mirror, targets);
+        if (repository.isShadow()) {
+            MergeFollower follower = new MergeFollower(config, codeHost.orElseThrow(), service, mirror, targets);
+            Lander lander = new Lander(
+                    landingQueue,
+                    new ShadowLandingRepository(mirror, inspector, follower::followHost),
+                    InstantSource.system(),
+                    /* minPushInterval= */ Duration.ZERO,
+                    follower,
+                    () -> UUID.randomUUID().toString());
+            addCloseAction(LanderThread.start(service, lander)::close);
+            return Optional.of(new RepositoryServices(branches, Optional.empty()));
+        }
         Optional<PullRequestService> pullRequests =
                 codeHost.map(host -> PullRequestService.start(config, host, service, branches, logs, health));
         pullRequests.ifPresent(started -> addCloseAction(started::close));
         Lander lander = new Lander(
-                LandingQueue.of(service, store::findSubmission),
+                landingQueue,
                 mirror,
-                new MainlineInspector(mirror, targets),
+                inspector,
                 InstantSource.system(),
                 options,
-                pullRequests.map(LandingCheck.class::cast).orElse(LandingCheck.NONE));
+                pullRequests.map(LandingCheck.class::cast).orElse(new DisconnectedCheck(service)));
         addCloseAction(LanderThread.start(service, lander)::close);
         return Optional.of(new RepositoryServices(branches, pullRequests));
     }

@@ -33,6 +33,7 @@ public final class Mirror {
     private final RefLister refLister = new RefLister(this);
     private final SubmoduleMirrors submodules;
     private final MirrorFetcher fetcher;
+    private final boolean allowsPushes;
 
     private Mirror(Path directory, String remoteUrl, Duration minIdleTimeout, Optional<Integer> maxReadsPerSecond) {
         this.directory = directory;
@@ -52,9 +53,10 @@ public final class Mirror {
                         new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration()),
                         new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE)),
                         new ReentrantLock(true)));
+        this.allowsPushes = true;
     }
 
-    private Mirror(Mirror other, Git uncheckedGit) {
+    private Mirror(Mirror other, Git uncheckedGit, boolean allowsPushes) {
         this.directory = other.directory;
         this.files = other.files;
         this.uncheckedGit = uncheckedGit;
@@ -63,6 +65,7 @@ public final class Mirror {
         this.stallDetector = other.stallDetector;
         this.submodules = other.submodules;
         this.fetcher = other.fetcher.copyForView(this, uncheckedGit);
+        this.allowsPushes = allowsPushes;
     }
 
     /**
@@ -91,7 +94,12 @@ public final class Mirror {
 
     /** Returns a view of this mirror whose commands get a third of the usual share of a busy CPU. */
     public Mirror withLowPriority() {
-        return new Mirror(this, uncheckedGit.withCommandPrefix(List.of("nice", "-n", "5")));
+        return new Mirror(this, uncheckedGit.withCommandPrefix(List.of("nice", "-n", "5")), allowsPushes);
+    }
+
+    /** Returns a view of this mirror whose {@link #pushRefs} throws. */
+    public Mirror withoutPushes() {
+        return new Mirror(this, uncheckedGit, /* allowsPushes= */ false);
     }
 
     public Path getDirectory() {
@@ -186,6 +194,9 @@ public final class Mirror {
 
     /** Runs {@code git push --porcelain} with {@code arguments}, and returns its result whatever its exit status. */
     public GitResult pushRefs(List<String> arguments, Duration timeout) throws GitException {
+        if (!allowsPushes) {
+            throw new GitException("this coordinator may not push " + arguments);
+        }
         List<String> command = new ArrayList<>(List.of("push", "--porcelain", "--no-verify", REMOTE));
         command.addAll(arguments);
         return getRemoteGit().withTimeout(timeout).runUnchecked("", command);

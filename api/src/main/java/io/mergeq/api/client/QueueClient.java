@@ -17,6 +17,7 @@ import io.mergeq.api.NodeStatus;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.SessionToken;
+import io.mergeq.api.ShadowReport;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
@@ -143,6 +144,10 @@ public final class QueueClient {
                         .withParameter("since_ms", sinceMs)
                         .withParameter("until_ms", untilMs),
                 QueueStatistics.class);
+    }
+
+    public ShadowReport getShadowReport() {
+        return transport.sendRequest(ApiRequest.createGet("/v1/shadow-report"), ShadowReport.class);
     }
 
     public QueueSummary getQueueSummary() {

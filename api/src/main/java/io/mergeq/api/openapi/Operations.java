@@ -28,6 +28,7 @@ import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
 import io.mergeq.api.RevokedSession;
 import io.mergeq.api.SessionToken;
+import io.mergeq.api.ShadowReport;
 import io.mergeq.api.SignInCode;
 import io.mergeq.api.SignInMethods;
 import io.mergeq.api.SubmitRequest;
@@ -100,6 +101,11 @@ final class Operations {
                     QueueStatistics.class,
                     createQuery("since_ms", Long.class, "Cover the changes that became final at or after this time"),
                     createQuery("until_ms", Long.class, "Cover the changes that became final before this time")),
+            createGet(
+                    "/v1/shadow-report",
+                    "getShadowReport",
+                    "Compare shadow mode with the host's merges",
+                    ShadowReport.class),
             createGet(
                     "/v1/change-search",
                     "searchChanges",

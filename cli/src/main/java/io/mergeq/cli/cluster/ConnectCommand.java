@@ -3,7 +3,7 @@ package io.mergeq.cli.cluster;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
-import io.mergeq.cli.Table;
+import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.codehost.SetupRequirement;
@@ -14,7 +14,6 @@ import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.config.Token;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -55,9 +54,6 @@ public final class ConnectCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output = new OutputOptions();
 
-    /** @param saved whether the coordinators' configuration files now hold the connection */
-    record Result(List<SetupRequirement.Result> requirements, boolean saved, String message) {}
-
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.requireCluster();
@@ -66,37 +62,47 @@ public final class ConnectCommand implements Callable<Integer> {
             CoordinatorConfig coordinator =
                     cluster.listNodes(NodeRole.COORDINATOR).get(0).coordinator().orElseThrow();
             RepositoryConfig repository = options.applyOptions(coordinator);
-            List<SetupRequirement.Result> requirements = evaluateRequirements(coordinator, repository);
+            List<SetupRequirement.Result> requirements =
+                    evaluateRequirements(coordinator, repository, new SetupRecord(directory));
             boolean satisfied = requirements.stream().allMatch(SetupRequirement.Result::isSatisfied);
-            Result result = satisfied && !checksOnly
-                    ? new Result(requirements, true, saveConnection(directory, cluster, repository))
-                    : new Result(requirements, false, satisfied ? "The repository is ready." : describeNextStep());
-            output.printResult(result, writer -> printResult(result, writer));
-            return satisfied ? ExitStatus.SUCCESS : ExitStatus.NEGATIVE_RESULT;
+            SetupReport report = satisfied && !checksOnly
+                    ? new SetupReport(requirements, true, saveConnection(directory, cluster, repository))
+                    : new SetupReport(requirements, false, satisfied ? "The repository is ready." : describeNextStep());
+            return report.printReport(output);
         }
     }
 
     private List<SetupRequirement.Result> evaluateRequirements(
-            CoordinatorConfig coordinator, RepositoryConfig repository) {
+            CoordinatorConfig coordinator, RepositoryConfig repository, SetupRecord setup) {
         CodeHostConfig codeHost = repository.codeHost().orElseThrow();
         Optional<Token> administratorToken = administratorTokenFile.map(
                 file -> ConnectOptions.readToken("--admin-token-file", file).token());
         try {
-            return CodeHosts.createClient(codeHost, repository.landing())
+            CodeHost host = CodeHosts.createClient(codeHost, repository.landing());
+            if (codeHost.isShadow()) {
+                host.requireReadAccess();
+                return List.of(new SetupRequirement.Result(
+                        "the credentials can read pull requests", SetupRequirement.State.OK, null));
+            }
+            return host
                     .listSetupRequirements(
                             administratorToken,
                             omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl()))
                     .stream()
-                    .map(requirement -> requirement.evaluate(!checksOnly))
+                    .map(requirement -> requirement.evaluate(!checksOnly, change -> setup.addChange(codeHost, change)))
                     .toList();
         } catch (CodeHostException e) {
-            String hint =
-                    e.getHttpStatus() == 404 ? "; it does not exist, or the credentials have no access to it: " : ": ";
-            throw new CommandException(
-                    e.getHttpStatus() / 100 == 4 ? ExitStatus.USAGE_ERROR : ExitStatus.UNAVAILABLE,
-                    "cannot access " + codeHost.repository() + " on " + codeHost.url() + hint + e.getMessage(),
-                    e);
+            throw createAccessError(codeHost.repository() + " on " + codeHost.url(), e);
         }
+    }
+
+    static CommandException createAccessError(String repositoryName, CodeHostException cause) {
+        String hint =
+                cause.getHttpStatus() == 404 ? "; it does not exist, or the credentials have no access to it: " : ": ";
+        return new CommandException(
+                cause.getHttpStatus() / 100 == 4 ? ExitStatus.USAGE_ERROR : ExitStatus.UNAVAILABLE,
+                "cannot access " + repositoryName + hint + cause.getMessage(),
+                cause);
     }
 
     /** Without a load balancer, every coordinator gets a webhook, so that one of them can be down. */
@@ -133,21 +139,12 @@ public final class ConnectCommand implements Callable<Integer> {
             LocalCluster.stopNodes(cluster.listNodes(NodeRole.WORKER));
         }
         if (modified || workersModified) {
-            // All stop before any starts, so that no two leaders use different fences.
-            LocalCluster.stopNodes(coordinators);
-            cluster.startNodes(NodeLifetime.DETACHED);
+            ConnectionWriter.restartCoordinators(cluster);
+        }
+        if (repository.isShadow()) {
+            return "Connected in shadow mode. Merge as usual, and read 'mergeq shadow-report'.";
         }
         return "Connected. To queue a pull request, add the label "
                 + repository.codeHost().orElseThrow().label() + ".";
-    }
-
-    private static void printResult(Result result, PrintWriter writer) {
-        Table table = new Table("STATE", "REQUIREMENT");
-        result.requirements()
-                .forEach(row -> table.addRow(
-                        row.state().toString(),
-                        row.requirement() + (row.error() == null ? "" : " (" + row.error() + ")")));
-        table.printRows(writer);
-        writer.printf("%n%s%n", result.message());
     }
 }

@@ -35,6 +35,12 @@ final class ConnectOptions {
             description = "gitea or github. Required for the first connection.")
     private Optional<String> type = Optional.empty();
 
+    @Option(
+            names = "--shadow",
+            negatable = true,
+            description = "Only build what others merge, and write nothing to the host. --no-shadow starts landing.")
+    private Optional<Boolean> shadow = Optional.empty();
+
     @Option(names = "--token-file", paramLabel = "FILE", description = "Gitea: the access token of mergeq's account.")
     private Optional<Path> tokenFile = Optional.empty();
 
@@ -152,7 +158,19 @@ final class ConnectOptions {
                 findCredentials(hostType)
                         .or(() -> stored.map(CodeHostConfig::credentials))
                         .orElseThrow(() -> createCredentialsError(hostType)),
-                createSignIn(stored.flatMap(CodeHostConfig::signIn)));
+                createSignIn(stored.flatMap(CodeHostConfig::signIn)),
+                chooseMode(repository));
+    }
+
+    private CodeHostConfig.Mode chooseMode(RepositoryConfig repository) {
+        if (!shadow.orElse(repository.isShadow())) {
+            return CodeHostConfig.Mode.LIVE;
+        }
+        if (repository.codeHost().isPresent() && !repository.isShadow()) {
+            throw createUsageError(
+                    "--shadow would leave the branch protected for a queue that lands nothing; run mergeq disconnect first");
+        }
+        return CodeHostConfig.Mode.SHADOW;
     }
 
     private Optional<SignInConfig> createSignIn(Optional<SignInConfig> stored) {

@@ -28,8 +28,25 @@ record ConnectionWriter(LocalNode node) {
             landing = landing.withSigningKey(copyKey(landing.signingKey().get(), "signing-key"));
         }
 
+        return writeRepository(getStoredRepository().withCodeHost(codeHost, landing));
+    }
+
+    void removeConnection() throws IOException {
+        writeRepository(getStoredRepository().withoutCodeHost());
+    }
+
+    /** All stop before any starts, so that no two leaders use different fences. */
+    static void restartCoordinators(LocalCluster cluster) throws IOException {
+        LocalCluster.stopNodes(cluster.listNodes(NodeRole.COORDINATOR));
+        cluster.startNodes(NodeLifetime.DETACHED);
+    }
+
+    private RepositoryConfig getStoredRepository() {
+        return node.coordinator().flatMap(CoordinatorConfig::repository).orElseThrow();
+    }
+
+    private boolean writeRepository(RepositoryConfig localRepository) throws IOException {
         CoordinatorConfig stored = node.coordinator().orElseThrow();
-        RepositoryConfig localRepository = stored.repository().orElseThrow().withCodeHost(codeHost, landing);
         if (stored.repository().equals(Optional.of(localRepository))) {
             return false;
         }

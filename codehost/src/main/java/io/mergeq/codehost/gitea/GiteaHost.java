@@ -6,6 +6,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
@@ -82,6 +83,17 @@ public final class GiteaHost implements CodeHost {
             }
         });
         return pullRequests;
+    }
+
+    @Override
+    public Optional<MergedPullRequest> findMergedPullRequest(String commit) {
+        return MergedPullRequest.findByCommit(
+                api.repository.findJson("/commits/" + commit + "/pull").stream(), commit, api::listPages);
+    }
+
+    @Override
+    public void requireReadAccess() {
+        api.repository.getJson("/pulls?limit=1");
     }
 
     @Override

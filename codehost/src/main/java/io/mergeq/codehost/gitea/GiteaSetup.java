@@ -2,9 +2,11 @@ package io.mergeq.codehost.gitea;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Json;
+import io.mergeq.codehost.SetupChange;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
@@ -49,8 +51,7 @@ final class GiteaSetup {
                                 .map(repository ->
                                         repository.at("/permissions/admin").asBoolean())
                                 .orElse(false),
-                        () -> administrator.repository.sendJson(
-                                "PUT", "/collaborators/" + botName, Map.of("permission", "admin"))),
+                        this::grantAdministration),
                 new SetupRequirement(
                         "the token of " + botName + " has the scopes write:repository and write:issue",
                         () -> hasWriteScope("/statuses/HEAD") && hasWriteScope("/labels"),
@@ -66,8 +67,7 @@ final class GiteaSetup {
                                 .getJson("")
                                 .path("allow_manual_merge")
                                 .asBoolean(),
-                        () -> administrator.repository.sendJson(
-                                "PATCH", "", Map.of("has_pull_requests", true, "allow_manual_merge", true))),
+                        this::allowManualMerges),
                 requireAllowlists(defaultBranch, List.of("push", "merge")),
                 requireAllowlists(LandingConfig.FENCE_BRANCH, List.of("push", "force_push", "merge")),
                 new SetupRequirement(
@@ -85,6 +85,35 @@ final class GiteaSetup {
                                 repository, readProtectionIfPermitted(), landing.mergeMethod())),
                         webhookUrls.stream().map(this::requireWebhook))
                 .toList();
+    }
+
+    private List<SetupChange> grantAdministration() {
+        String path = "/collaborators/" + botName;
+        SetupChange change = administrator
+                .repository
+                .findJson(path)
+                .map(found -> administrator
+                        .repository
+                        .getJson(path + "/permission")
+                        .path("permission")
+                        .asText())
+                .map(permission -> SetupChange.forRequest(
+                        botName + " has " + permission + " permission again",
+                        "PUT",
+                        path,
+                        Map.of("permission", permission)))
+                .orElse(SetupChange.forRequest(botName + " is no collaborator", "DELETE", path, Map.of()));
+        administrator.repository.sendJson("PUT", path, Map.of("permission", "admin"));
+        return List.of(change);
+    }
+
+    private List<SetupChange> allowManualMerges() {
+        administrator.repository.sendJson("PATCH", "", Map.of("has_pull_requests", true, "allow_manual_merge", true));
+        return List.of(SetupChange.forRequest(
+                "pull requests cannot be marked as manually merged",
+                "PATCH",
+                "",
+                Map.of("has_pull_requests", true, "allow_manual_merge", false)));
     }
 
     /** Without the permission, the requirements for the allowlists show the refusal. */
@@ -125,10 +154,11 @@ final class GiteaSetup {
 
     private SetupRequirement requireLabel(String name, String color, String description) {
         return new SetupRequirement(
-                "the label " + name + " exists",
-                () -> Json.containsName(bot.listPages("/labels"), name),
-                () -> bot.repository.sendJson(
-                        "POST", "/labels", Map.of("name", name, "color", color, "description", description)));
+                "the label " + name + " exists", () -> Json.containsName(bot.listPages("/labels"), name), () -> {
+                    JsonNode label = bot.repository.sendJson(
+                            "POST", "/labels", Map.of("name", name, "color", color, "description", description));
+                    return List.of(SetupChange.forCreation("the label " + name, "/labels/" + label.path("id")));
+                });
     }
 
     /** Requires that the protection of {@code branch} restricts each of {@code actions} to an allowlist with the bot. */
@@ -144,10 +174,15 @@ final class GiteaSetup {
                                             .asBoolean()
                                     && listAllowedUsers(rule, action).contains(botName));
                 },
-                () -> writeAllowlists(branch, actions));
+                () -> branch.equals(defaultBranch)
+                        ? List.of(writeAllowlists(branch, actions))
+                        // The queue creates this branch later. Changes are undone in reverse order.
+                        : List.of(
+                                SetupChange.forCreation("branch " + branch, GiteaApi.formatBranchPath(branch)),
+                                writeAllowlists(branch, actions)));
     }
 
-    private void writeAllowlists(String branch, List<String> actions) {
+    private SetupChange writeAllowlists(String branch, List<String> actions) {
         JsonNode rule = readProtection(branch);
         Map<String, Object> fields = new HashMap<>();
         boolean ownRule = rule.path("rule_name").asText().equals(branch);
@@ -170,11 +205,19 @@ final class GiteaSetup {
             fields.put(getAllowlistName(action) + "_usernames", users);
         }
         String path = GiteaApi.formatProtectionPath(branch);
-        if (ownRule || administrator.repository.findJson(path).isPresent()) {
-            administrator.repository.sendJson("PATCH", path, fields);
-        } else {
-            administrator.repository.sendJson("POST", "/branch_protections", fields);
+        Optional<JsonNode> previous = administrator.repository.findJson(path);
+        if (previous.isEmpty()) {
+            ObjectNode created = (ObjectNode) administrator.repository.sendJson("POST", "/branch_protections", fields);
+            return SetupChange.forCreation("the protection of branch " + branch, path)
+                    .withExpectedFields(created.remove(List.of("created_at", "updated_at", "priority")));
         }
+        ObjectNode edited = (ObjectNode) administrator.repository.sendJson("PATCH", path, fields);
+        return SetupChange.forRequest(
+                        "the protection of branch " + branch + " has its former allowlists",
+                        "PATCH",
+                        path,
+                        ((ObjectNode) previous.get()).retain(fields.keySet()))
+                .withExpectedFields(edited.retain(fields.keySet()));
     }
 
     private static List<String> listAllowedUsers(JsonNode rule, String action) {
@@ -212,12 +255,13 @@ final class GiteaSetup {
                                                 .anyMatch(actual -> actual.startsWith(event)))),
                 () -> {
                     listWebhooks(url)
-                            .forEach(hook -> administrator.repository.sendJson(
-                                    "DELETE", "/hooks/" + hook.path("id").asLong(), null));
-                    administrator.repository.sendJson(
+                            .forEach(old -> administrator.repository.sendJson(
+                                    "DELETE", "/hooks/" + old.path("id").asLong(), null));
+                    JsonNode hook = administrator.repository.sendJson(
                             "POST",
                             "/hooks",
                             Map.of("type", "gitea", "active", true, "events", WEBHOOK_EVENTS, "config", settings));
+                    return List.of(SetupChange.forCreation("the webhook to " + url, "/hooks/" + hook.path("id")));
                 });
     }
 

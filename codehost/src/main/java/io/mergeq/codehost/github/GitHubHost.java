@@ -12,6 +12,7 @@ import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.Comments;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.RepositoryAccess;
 import io.mergeq.codehost.SetupRequirement;
@@ -142,6 +143,17 @@ public final class GitHubHost implements CodeHost {
             }
             throw e;
         }
+    }
+
+    @Override
+    public Optional<MergedPullRequest> findMergedPullRequest(String commit) {
+        return MergedPullRequest.findByCommit(
+                api.listPages("/commits/" + commit + "/pulls").stream(), commit, api::listPages);
+    }
+
+    @Override
+    public void requireReadAccess() {
+        reader.listLabelledVersions();
     }
 
     @Override

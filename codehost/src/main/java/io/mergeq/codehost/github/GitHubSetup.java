@@ -3,6 +3,7 @@ package io.mergeq.codehost.github;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
+import io.mergeq.codehost.SetupChange;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.codehost.WebhookHint;
 import io.mergeq.config.CodeHostConfig;
@@ -73,8 +74,8 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                 .allMatch(Set.of("always", "exempt")::contains);
     }
 
-    private void createRuleset(String branch) {
-        administrator.sendJson(
+    private List<SetupChange> createRuleset(String branch) {
+        JsonNode ruleset = administrator.sendJson(
                 "POST",
                 "/rulesets",
                 Map.of(
@@ -93,6 +94,15 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                         Stream.of("creation", "update", "deletion")
                                 .map(type -> Map.of("type", type))
                                 .toList()));
+        SetupChange change =
+                SetupChange.forCreation("the ruleset for branch " + branch, "/rulesets/" + ruleset.path("id"));
+        // The queue creates the fence later. Changes are undone in reverse order.
+        return branch.equals(LandingConfig.FENCE_BRANCH)
+                ? List.of(
+                        SetupChange.forCreation(
+                                "branch " + branch, "/git/refs/" + JsonClient.encodeText("heads/" + branch)),
+                        change)
+                : List.of(change);
     }
 
     private SetupRequirement requireWebhook(URI url) {
@@ -101,13 +111,19 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
         return new SetupRequirement(
                 "the App sends webhooks to " + url,
                 () -> client.getJson("/app/hook/config").path("url").asText().equals(settings.get("url")),
-                () -> client.sendJson("PATCH", "/app/hook/config", settings));
+                () -> {
+                    client.sendJson("PATCH", "/app/hook/config", settings);
+                    return List.of(
+                            SetupChange.forRequest("the App no longer sends webhooks to " + url, null, "", Map.of()));
+                });
     }
 
     private SetupRequirement requireLabel(String name, String color) {
         return new SetupRequirement(
-                "the label " + name + " exists",
-                () -> Json.containsName(api.listPages("/labels"), name),
-                () -> api.repository.sendJson("POST", "/labels", Map.of("name", name, "color", color)));
+                "the label " + name + " exists", () -> Json.containsName(api.listPages("/labels"), name), () -> {
+                    api.repository.sendJson("POST", "/labels", Map.of("name", name, "color", color));
+                    return List.of(
+                            SetupChange.forCreation("the label " + name, "/labels/" + JsonClient.encodeText(name)));
+                });
     }
 }

@@ -6,6 +6,7 @@ import io.mergeq.codehost.BranchRules;
 import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHostException;
 import io.mergeq.codehost.CommitStatus;
+import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.Token;
@@ -51,6 +52,14 @@ final class InMemoryCodeHost implements CodeHost {
 
     /** The write with this number, counted from 1, takes effect and then throws. */
     int failingWriteNumber;
+
+    @Override
+    public Optional<MergedPullRequest> findMergedPullRequest(String commit) {
+        return Optional.empty();
+    }
+
+    @Override
+    public void requireReadAccess() {}
 
     @Override
     public ReadLimits getReadLimits() {

@@ -39,7 +39,8 @@ class ReconcilerTest {
             Token.generate(),
             Duration.ofHours(1),
             new CodeHostCredentials.AccessToken(Token.generate()),
-            Optional.empty());
+            Optional.empty(),
+            CodeHostConfig.Mode.LIVE);
 
     private final InMemoryCodeHost host = new InMemoryCodeHost();
     private final InMemoryQueue queue = new InMemoryQueue();

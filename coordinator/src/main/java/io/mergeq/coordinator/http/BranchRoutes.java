@@ -33,6 +33,9 @@ record BranchRoutes(
 
     private SubmitResponse submitBranch(ApiCall call) {
         BranchSubmitRequest body = call.readBody(BranchSubmitRequest.class);
+        if (codeHost.filter(CodeHostConfig::isShadow).isPresent()) {
+            throw new ApiException(ErrorCode.PERMISSION_DENIED, "this queue is in shadow mode, and lands nothing");
+        }
         if (codeHost.isPresent()) {
             throw new ApiException(
                     ErrorCode.PERMISSION_DENIED,

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.javalin.Javalin;
 import io.javalin.config.RoutesConfig;
+import io.mergeq.api.ShadowReport;
 import io.mergeq.api.UserDetail;
 import io.mergeq.api.openapi.OpenApiDocument;
 import io.mergeq.config.CodeHostConfig;
@@ -23,12 +24,14 @@ import io.mergeq.coordinator.reporting.ChangeExplainer;
 import io.mergeq.coordinator.reporting.ChangeSearch;
 import io.mergeq.coordinator.reporting.RecentOutcomes;
 import io.mergeq.coordinator.reporting.StatisticsReporter;
+import io.mergeq.coordinator.shadow.ShadowReporter;
 import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.replication.MembershipService;
 import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The HTTP server of one coordinator. */
@@ -155,6 +158,13 @@ public final class HttpServer implements AutoCloseable {
         new ChangeSearchRoutes(reads, new ChangeSearch(service, outcomes), clock).registerRoutes(router);
         logRoutes.registerRoutes(router);
         new StatisticsRoutes(reads, new StatisticsReporter(service, outcomes)).registerRoutes(router);
+
+        Supplier<CompletableFuture<ShadowReport>> shadowReport =
+                reads.shareRead("shadow-report", new ShadowReporter(service)::computeReport);
+        router.addRead("/v1/shadow-report", call -> {
+            call.checkParameters();
+            return shadowReport.get();
+        });
 
         QueueRoutes queueRoutes = new QueueRoutes(service, reads, monitor, health);
         queueRoutes.registerRoutes(router);

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Lands on a real remote, through a mirror. */
-final class GitLandingRepository implements LandingRepository {
+public sealed class GitLandingRepository implements LandingRepository permits ShadowLandingRepository {
     private final Mirror mirror;
     private final MainlineInspector inspector;
     private final LandingOptions options;

@@ -180,7 +180,7 @@ public record ChangeMapper(int maxListLength) {
         return new JobDetail(job.name(), state, formatId(job.run()), job.workerName(), job.url());
     }
 
-    private static VerdictDetail toVerdictDetail(Verdict verdict) {
+    public static VerdictDetail toVerdictDetail(Verdict verdict) {
         if (verdict instanceof Verdict.Landed landed) {
             boolean hasBuild = !landed.build().equals(BuildId.UNKNOWN);
             return new VerdictDetail(

@@ -43,6 +43,7 @@ public final class BranchService implements AutoCloseable {
             Executors.newFixedThreadPool(THREAD_COUNT, createThreadFactory("mergeq-submit-%d"));
     private final ScheduledExecutorService maintenanceExecutor =
             Executors.newSingleThreadScheduledExecutor(createThreadFactory("mergeq-repository"));
+    private final boolean deletesPins;
     private boolean warmedUp;
     private long maintainedEventSequence = -1;
 
@@ -55,6 +56,7 @@ public final class BranchService implements AutoCloseable {
         SubmissionQueue queue = new ReplicatedSubmissionQueue(service);
         this.service = service;
         this.mirror = mirror;
+        this.deletesPins = !config.repository().orElseThrow().isShadow();
         this.pins = new CommitPins(mirror, queue);
         this.submitter = new BranchSubmitter(
                 mirror,
@@ -118,7 +120,7 @@ public final class BranchService implements AutoCloseable {
                 warmedUp = true;
                 submitter.warmUpCaches(mainlineCommit);
             }
-            if (service.getNodeStatus().isLeader()) {
+            if (deletesPins && service.getNodeStatus().isLeader()) {
                 pins.deleteUnusedPins();
             }
             maintainedEventSequence = eventSequence;

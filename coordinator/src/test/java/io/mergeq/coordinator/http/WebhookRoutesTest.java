@@ -34,7 +34,8 @@ class WebhookRoutesTest {
             Token.generate(),
             Duration.ofSeconds(10),
             new CodeHostCredentials.AccessToken(Token.generate()),
-            Optional.empty());
+            Optional.empty(),
+            CodeHostConfig.Mode.LIVE);
 
     private final CoordinatorConfig config =
             ClusterDefinition.createOnFreePorts(1, 10).createCoordinatorConfig(0, Path.of("unused"));

@@ -109,6 +109,12 @@ final class Deployment implements Closeable {
                 List.of(arguments)));
     }
 
+    String disconnectHost() {
+        return runMergeq(Iterables.concat(
+                List.of("disconnect"),
+                Iterables.filter(host.getConnectArguments(), argument -> argument.startsWith("--admin-token-file"))));
+    }
+
     TestRepository getRepository() {
         return repository;
     }

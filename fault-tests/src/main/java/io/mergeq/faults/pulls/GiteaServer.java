@@ -86,6 +86,11 @@ public final class GiteaServer implements TestHost {
         client.sendJson("POST", "/orgs", Map.of("username", "wutong"));
         client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "monorepo", "default_branch", "main"));
         WRITERS.forEach(user -> setPermission(user, "write"));
+        createBotToken("bot-token", "write:repository", "write:issue", "read:user");
+    }
+
+    /** Returns the file with a new token of mergeq's account. */
+    Path createBotToken(String name, String... scopes) throws IOException {
         // Only a password can create a token.
         HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + BOT + "/tokens"))
                 .header(
@@ -93,14 +98,14 @@ public final class GiteaServer implements TestHost {
                         "Basic " + Base64.getEncoder().encodeToString((BOT + ":" + PASSWORD).getBytes(UTF_8)))
                 .header("Content-Type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(
-                        "{\"name\": \"mergeq\", \"scopes\": [\"write:repository\", \"write:issue\", \"read:user\"]}"))
+                        Json.MAPPER.writeValueAsString(Map.of("name", name, "scopes", scopes))))
                 .build();
         String response = HttpClient.newHttpClient()
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())
                 .join()
                 .body();
-        Files.writeString(
-                directory.resolve("bot-token"),
+        return Files.writeString(
+                directory.resolve(name),
                 Json.MAPPER.readTree(response).required("sha1").asText());
     }
 

@@ -1,11 +1,13 @@
 package io.mergeq.faults.pulls;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.mergeq.faults.pulls.github.GitHubServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -50,5 +52,20 @@ class GitHubIT extends AbstractCodeHostIT {
 
         checked.setCheck(false).setLabel(true).expectStatus("ci/lint has failed");
         triaged.expectStatus("no write permission");
+    }
+
+    @Test
+    @Order(30)
+    void disconnectDeletesWhatConnectCreatedAndNamesTheWebhook() {
+        deployment.runMergeq(List.of("cluster", "down"));
+
+        assertThatThrownBy(deployment::disconnectHost)
+                .hasMessageContaining("exited with status 1")
+                .hasMessageFindingMatch("MISSING +the App no longer sends webhooks")
+                .hasMessageFindingMatch("CONFIGURED +branch mergeq/fence is deleted")
+                .hasMessageNotContaining("UNKNOWN");
+        assertThatThrownBy(() -> deployment.connectHost("--check"))
+                .hasMessageFindingMatch("MISSING +the label mergeq exists")
+                .hasMessageFindingMatch("MISSING +a ruleset restricts updates of branch main");
     }
 }

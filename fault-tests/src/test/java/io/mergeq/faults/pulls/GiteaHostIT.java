@@ -59,7 +59,8 @@ class GiteaHostIT {
                         Duration.ofHours(1),
                         new CodeHostCredentials.AccessToken(
                                 new Token(Files.readString(root.resolve("host/bot-token")))),
-                        Optional.empty()),
+                        Optional.empty(),
+                        CodeHostConfig.Mode.LIVE),
                 LandingConfig.DEFAULT);
     }
 

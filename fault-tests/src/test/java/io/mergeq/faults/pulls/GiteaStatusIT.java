@@ -25,16 +25,21 @@ import java.util.Map;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
-/** Follows what pull requests show on a real Gitea, through outages, failures and pushes. */
+/** Follows what pull requests show on a real Gitea, through outages, failures and pushes, and then disconnects it. */
 @RequiresSandbox
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GiteaStatusIT {
     private static final String AUTHOR = TestHost.WRITERS.get(0);
 
     private static GiteaServer server;
     private static Deployment deployment;
     private static Path faultFile;
+    private static String initialSettings;
 
     @BeforeAll
     static void startDeployment() throws IOException {
@@ -51,6 +56,7 @@ class GiteaStatusIT {
                         Duration.ZERO,
                         false,
                         List.of("--coordinators=1", "--workers=1", "--sandbox-read=" + faultFile.getParent())));
+        initialSettings = ShadowScenario.readSettings(server);
         deployment.connectHost("--poll-interval=1s");
         openPullRequest("farm", Map.of("build.sh", "sh '" + faultFile + "' && sh check.sh\n"))
                 .enterQueue()
@@ -161,6 +167,15 @@ class GiteaStatusIT {
         createClient(AUTHOR).cancelChange(id);
         pullRequest.expectCancelled("Cancelled by " + AUTHOR);
         deployment.getClient().getControls().setBudget(4);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void disconnectRestoresTheHostAndShadowModeWritesNothing() throws IOException {
+        Files.writeString(faultFile, "");
+        ShadowScenario scenario = new ShadowScenario(server, deployment);
+        scenario.verifyDisconnect(initialSettings);
+        scenario.verifyShadowMode();
     }
 
     private static TestPullRequest openPullRequest(String branch, Map<String, String> files) {

@@ -61,8 +61,8 @@ record AnalyzedBranch(
         String subject = origin == null ? "" : origin.formatSubject();
         ChangeSpec spec = new ChangeSpec(
                 request.id(),
-                truncateText(first.author(), MAX_AUTHOR_CODE_POINTS),
-                truncateText(origin == null ? first.subject() : subject, MAX_TITLE_CODE_POINTS),
+                truncateAuthor(first.author()),
+                truncateTitle(origin == null ? first.subject() : subject),
                 impact.targets(),
                 diff == null ? 0 : diff.getChangedLineCount(),
                 stack.findParentId());
@@ -78,6 +78,14 @@ record AnalyzedBranch(
                                 : request.commitMessage().strip() + "\n");
         return new AcceptedBranch(
                 spec, change, new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit(), origin));
+    }
+
+    static String truncateAuthor(String author) {
+        return truncateText(author, MAX_AUTHOR_CODE_POINTS);
+    }
+
+    static String truncateTitle(String title) {
+        return truncateText(title, MAX_TITLE_CODE_POINTS);
     }
 
     private static String truncateText(String text, int maxCodePoints) {

@@ -96,11 +96,12 @@ final class GitHubRoutes {
                     .header("Location", context.fullUrl().replace("/" + name, "/" + currentName));
             return;
         }
+        boolean isAdministrator = getCredential(context).equals(administratorToken);
         if (operation.id().startsWith("apps/") && !operation.id().equals("apps/get-by-slug")) {
             requireAuthentication(context, isValidJwt(getCredential(context)));
-        } else if (operation.id().equals("repos/create-repo-ruleset")) {
-            requireAuthentication(context, getCredential(context).equals(administratorToken));
-        } else {
+        } else if (operation.id().matches("repos/(create|delete)-repo-ruleset")) {
+            requireAuthentication(context, isAdministrator);
+        } else if (!isAdministrator) {
             requireAuthentication(context, getCredential(context).equals(installationToken));
             int writeCount = context.method().equals(HandlerType.GET) ? 0 : 1;
             if (writeCount > 0 && readSetting(settings -> settings.limitsWrites)) {
@@ -117,7 +118,7 @@ final class GitHubRoutes {
         JsonNode response;
         synchronized (model) {
             response = Json.MAPPER.valueToTree(
-                    new RestOperations(model, installationToken).executeOperation(operation, body));
+                    new RestOperations(model, installationToken, isAdministrator).executeOperation(operation, body));
         }
         if (description.getSuccessStatus(operation) == 204) {
             context.status(204);

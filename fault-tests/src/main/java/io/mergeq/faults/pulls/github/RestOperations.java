@@ -1,6 +1,7 @@
 package io.mergeq.faults.pulls.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.javalin.http.HttpResponseException;
 import io.mergeq.codehost.Json;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Answers the REST operations that mergeq calls. The caller synchronizes on {@code model}. */
-record RestOperations(RepositoryModel model, String installationToken) {
+record RestOperations(RepositoryModel model, String installationToken, boolean isAdministrator) {
     private static final Map<String, Object> INSTALLATION = Map.of(
             "id",
             1,
@@ -57,9 +58,28 @@ record RestOperations(RepositoryModel model, String installationToken) {
                 model.webhookSettings = body;
                 yield body;
             }
-            case "repos/get" -> Map.of("id", 1, "default_branch", "main");
+            case "repos/get" ->
+                Map.of("id", 1, "default_branch", "main", "permissions", Map.of("admin", isAdministrator));
             case "repos/get-branch-rules" -> model.listBranchRules(parameter.apply("branch"));
-            case "repos/create-repo-ruleset" -> addElement(model.rulesets, body);
+            case "repos/create-repo-ruleset" -> Map.of("id", model.rulesets.indexOf(addElement(model.rulesets, body)));
+            // The index is the id, so an empty ruleset takes the place of the deleted one.
+            case "repos/delete-repo-ruleset" ->
+                model.rulesets.set(Integer.parseInt(parameter.apply("ruleset_id")), Json.MAPPER.createObjectNode());
+            case "repos/list-pull-requests-associated-with-commit" ->
+                model.pulls.stream()
+                        .filter(pull -> pull.headCommit.equals(parameter.apply("commit_sha"))
+                                || parameter.apply("commit_sha").equals(pull.mergeCommit))
+                        .map(pull -> Map.of(
+                                "number", pull.number,
+                                "title", pull.title,
+                                "merge_commit_sha", Strings.nullToEmpty(pull.mergeCommit)))
+                        .toList();
+            case "pulls/list-commits" ->
+                List.of(Map.of(
+                        "commit",
+                        Map.of("message", model.getPull(Long.parseLong(parameter.apply("pull_number"))).title)));
+            case "issues/delete-label" ->
+                model.labels.removeIf(label -> label.path("name").asText().equals(parameter.apply("name")));
             case "repos/get-repo-ruleset" -> {
                 JsonNode actors = model.rulesets
                         .get(Integer.parseInt(parameter.apply("ruleset_id")))

@@ -10,6 +10,7 @@ import io.mergeq.codehost.CodeHost;
 import io.mergeq.codehost.CodeHosts;
 import io.mergeq.codehost.CommitStatus;
 import io.mergeq.codehost.Json;
+import io.mergeq.codehost.MergedPullRequest;
 import io.mergeq.codehost.PullRequest;
 import io.mergeq.codehost.SetupRequirement;
 import io.mergeq.config.CodeHostConfig;
@@ -84,7 +85,8 @@ class GitHubClientIT {
                         Token.generate(),
                         Duration.ofHours(1),
                         new CodeHostCredentials.App(RepositoryModel.APP_ID, directory.resolve("app.pem")),
-                        Optional.empty()),
+                        Optional.empty(),
+                        CodeHostConfig.Mode.LIVE),
                 new LandingConfig(
                         LandingConfig.MergeMethod.MERGE,
                         "Queue <queue@example.com>",
@@ -285,12 +287,26 @@ class GitHubClientIT {
         assertThat(readPullRequest().status()).isEqualTo(STATUS);
     }
 
+    @Test
+    void mergedPullRequestIsFoundByItsMergeCommitOnly() {
+        String mergeCommit = createBranch("merged");
+        assertThat(client.findMergedPullRequest(commit)).isEmpty();
+        server.editModel(model -> model.getPull(number).mergeCommit = mergeCommit);
+
+        MergedPullRequest merged = client.findMergedPullRequest(mergeCommit).orElseThrow();
+
+        assertThat(merged.number()).isEqualTo(number);
+        assertThat(merged.commitSubjects().get()).containsExactly("Title");
+        assertThat(client.findMergedPullRequest(commit)).isEmpty();
+    }
+
     private void assertRuleIsNamed(String text) {
         assertThat(client.listUnsupportedRules()).singleElement().asString().contains(text);
         assertThat(client.listSetupRequirements(Optional.empty(), List.of()))
                 .filteredOn(requirement -> requirement.description().contains(text))
                 .singleElement()
-                .matches(requirement -> requirement.evaluate(true).state() == SetupRequirement.State.MISSING);
+                .matches(requirement ->
+                        requirement.evaluate(true, change -> {}).state() == SetupRequirement.State.MISSING);
     }
 
     private void addRule(Map<String, Object> rule) {

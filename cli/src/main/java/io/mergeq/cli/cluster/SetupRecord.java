@@ -1,0 +1,54 @@
+package io.mergeq.cli.cluster;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.mergeq.cli.CommandException;
+import io.mergeq.cli.ExitStatus;
+import io.mergeq.codehost.Json;
+import io.mergeq.codehost.SetupChange;
+import io.mergeq.config.CodeHostConfig;
+import io.mergeq.config.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The file with the modifications that {@code mergeq connect} made on code hosts, oldest first. It exists even if that command failed. */
+record SetupRecord(ClusterDirectory directory) {
+    /** @param repositoryUrl the repository in the host's API */
+    record Entry(String repositoryUrl, SetupChange change) {}
+
+    Path getFile() {
+        return directory.root().resolve("code-host-changes.json");
+    }
+
+    List<Entry> readEntries() throws IOException {
+        try {
+            return Files.exists(getFile())
+                    ? List.of(Json.MAPPER.readValue(getFile().toFile(), Entry[].class))
+                    : List.of();
+        } catch (JsonProcessingException e) {
+            throw new CommandException(ExitStatus.USAGE_ERROR, getFile() + " is invalid: " + e.getMessage(), e);
+        }
+    }
+
+    void writeEntries(List<Entry> entries) throws IOException {
+        if (entries.isEmpty()) {
+            Files.deleteIfExists(getFile());
+        } else {
+            PrivateFiles.replaceFile(
+                    getFile(), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(entries));
+        }
+    }
+
+    void addChange(CodeHostConfig host, SetupChange change) {
+        try {
+            List<Entry> entries = new ArrayList<>(readEntries());
+            entries.add(new Entry(host.getRepositoryApiUrl(), change));
+            writeEntries(entries);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

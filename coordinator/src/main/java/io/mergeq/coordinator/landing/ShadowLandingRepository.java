@@ -1,0 +1,66 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.GitException;
+import io.mergeq.git.GitTask;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.LandingOptions;
+import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.submission.MainlineMerge;
+import java.util.List;
+import java.util.Set;
+
+/** Lands each change as the commit that the host has already made of it, and pushes nothing. */
+public final class ShadowLandingRepository extends GitLandingRepository {
+    private final Mirror mirror;
+    private final GitTask<String> mainlineSource;
+
+    /** {@code mainlineSource} returns the commit at which the queue's mainline should be. */
+    public ShadowLandingRepository(Mirror mirror, MainlineInspector inspector, GitTask<String> mainlineSource) {
+        super(mirror, inspector, LandingOptions.DEFAULT);
+        this.mirror = mirror;
+        this.mainlineSource = mainlineSource;
+    }
+
+    @Override
+    public String fetchMainline() throws GitException {
+        return mainlineSource.run();
+    }
+
+    @Override
+    public String readFence() {
+        return "";
+    }
+
+    @Override
+    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) {
+        String commit = MainlineMerge.fromSubmission(changes.get(0))
+                .filter(merge -> merge.baseCommit().equals(tip))
+                .orElseThrow(() -> new IllegalStateException("the next merge does not start at " + tip))
+                .commit();
+        return new ApplyResult(commit, List.of(commit), Set.of(), Set.of(), null);
+    }
+
+    /** A merge's targets were computed from the very diff that lands. */
+    @Override
+    public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) {
+        return commits.size();
+    }
+
+    @Override
+    public IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) {
+        return new IntentOutcome(IntentOutcome.Kind.LANDED, "");
+    }
+
+    /** An intent from before shadow mode may have been pushed. */
+    @Override
+    public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {
+        mirror.fetchMainline();
+        return mirror.isOnMainline(intent.getTipCommit())
+                ? new IntentOutcome(IntentOutcome.Kind.LANDED, "")
+                : new IntentOutcome(IntentOutcome.Kind.ABANDONED, reason);
+    }
+}
