@@ -1,0 +1,101 @@
+package io.mergeq.coordinator.shadow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.mergeq.codehost.MergedPullRequest;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.submission.MainlineMerge;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergeHistoryTest {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+    private final Map<String, MergedPullRequest> pullRequestsByCommit = new HashMap<>();
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private TestRemote remote;
+    private MergeHistory history;
+    private String start;
+
+    @BeforeEach
+    void createRemote(@TempDir Path directory) throws IOException {
+        remote = new TestRemote(directory);
+        start = pushCommit("start");
+        history = new MergeHistory(
+                Mirror.open(directory.resolve("mirror"), remote.getUrl()),
+                commit -> Optional.ofNullable(pullRequestsByCommit.get(commit)),
+                POLL_INTERVAL,
+                () -> now);
+    }
+
+    @Test
+    void rebasedCommitsAreOneMergeAndAnEarlierDirectPushIsAnother() throws IOException {
+        String direct = pushCommit("direct");
+        pushCommit("first");
+        String last = recordMerge(pushCommit("second"), "first", "second");
+
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::baseCommit, MainlineMerge::commit, merge -> merge.pullRequest() != null)
+                .containsExactly(tuple(start, direct, false), tuple(direct, last, true));
+        assertThat(pollMerges(direct).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(last);
+    }
+
+    @Test
+    void commitWaitsForTheHostsRecordBeforeItCountsAsADirectPush() throws IOException {
+        String late = pushCommit("late");
+        assertThat(pollMerges(start).orElseThrow()).isEmpty();
+        recordMerge(late, "late");
+        pushCommit("first");
+        String direct = pushCommit("second");
+
+        assertThat(pollMerges(start).orElseThrow()).singleElement().matches(merge -> merge.pullRequest() != null);
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(late, direct);
+    }
+
+    @Test
+    void forcePushDropsTheRemovedMergesAndMayDropTheStart() throws IOException {
+        String kept = recordMerge(pushCommit("kept"));
+        recordMerge(pushCommit("removed"));
+        assertThat(pollMerges(start).orElseThrow()).hasSize(2);
+
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/" + TestRemote.MAINLINE, kept);
+        assertThat(pollMerges(start).orElseThrow())
+                .extracting(MainlineMerge::commit)
+                .containsExactly(kept);
+
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/" + TestRemote.MAINLINE, start);
+        assertThat(pollMerges(kept)).isEmpty();
+    }
+
+    private Optional<List<MainlineMerge>> pollMerges(String commit) throws IOException {
+        now = now.plus(POLL_INTERVAL);
+        return history.listMerges(commit);
+    }
+
+    private String pushCommit(String subject) throws IOException {
+        remote.writeFiles(Map.of(subject, "text"));
+        return remote.commitAndPush(TestRemote.MAINLINE, subject);
+    }
+
+    private String recordMerge(String commit, String... subjects) {
+        pullRequestsByCommit.put(
+                commit,
+                new MergedPullRequest(pullRequestsByCommit.size() + 1, "", "Title", "ada", () -> List.of(subjects)));
+        return commit;
+    }
+}
