@@ -1,6 +1,8 @@
 package io.mergeq.coordinator.landing;
 
+import com.google.common.base.Strings;
 import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
 import io.mergeq.git.GitException;
@@ -9,8 +11,11 @@ import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
+import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.submission.MainlineMerge;
+import io.mergeq.git.targets.DiffAnalysis;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Lands each change as the commit that the host has already made of it, and pushes nothing. */
@@ -44,10 +49,23 @@ public final class ShadowLandingRepository extends GitLandingRepository {
         return new ApplyResult(commit, List.of(commit), Set.of(), Set.of(), null);
     }
 
-    /** A merge's targets were computed from the very diff that lands. */
+    /** A merge's targets and its graph error were computed from the same diff that lands. */
     @Override
     public int countCoveredCommits(String tip, List<String> commits, List<Submission> changes) {
         return commits.size();
+    }
+
+    @Override
+    public Map<ChangeId, String> findGraphErrors(String tip, List<String> commits, List<Submission> changes) {
+        AcceptedBranch merge = AcceptedBranch.fromSubmission(changes.get(0));
+        String reason = Strings.nullToEmpty(merge.analysis().allTargetsReason());
+        return reason.startsWith(DiffAnalysis.GRAPH_ERROR_PREFIX) ? Map.of(merge.getId(), reason) : Map.of();
+    }
+
+    /** A merge may consist of several commits, any of which can edit the file. */
+    @Override
+    public int countCommitsBeforeJobEdit(String tip, List<String> commits) {
+        return 0;
     }
 
     @Override

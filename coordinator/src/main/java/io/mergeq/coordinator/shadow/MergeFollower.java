@@ -3,6 +3,7 @@ package io.mergeq.coordinator.shadow;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.mergeq.codehost.MergeLookup;
+import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
@@ -14,6 +15,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.submission.MainlineMerge;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.time.Duration;
@@ -39,6 +41,7 @@ public final class MergeFollower implements LandingCheck {
     private static final long BLOCKED = Long.MAX_VALUE;
 
     private final Mirror mirror;
+    private final JobFile jobFile;
     private final ShadowQueue queue;
     private final MergeHistory history;
 
@@ -57,6 +60,7 @@ public final class MergeFollower implements LandingCheck {
                 .orElseThrow()
                 .pollInterval();
         this.mirror = mirror;
+        this.jobFile = new JobFile(mirror.getGit());
         this.queue = new ShadowQueue(service, analyzer, config.limits().maxTargetsPerChange());
         this.history = new MergeHistory(mirror, host, pollInterval, InstantSource.system());
     }
@@ -81,7 +85,8 @@ public final class MergeFollower implements LandingCheck {
         if (!attempt.isPending()) {
             return first.commit();
         }
-        if (attempt.failsOnBrokenMainline() && !Objects.equals(state.breakage(), repairedBreakage)) {
+        if ((attempt.failsOnBrokenMainline() && !Objects.equals(state.breakage(), repairedBreakage))
+                || hasInvalidJobs(mainlineCommit)) {
             queue.cancelAttempt(attempt, Attempt.BREAKAGE_ACTOR);
         }
         nextChange = attempt.getSpec();
@@ -99,6 +104,16 @@ public final class MergeFollower implements LandingCheck {
             repairedBreakage = currentBreakage;
         }
         return blockedIds;
+    }
+
+    /** Nothing lands on such a commit. */
+    private boolean hasInvalidJobs(String commit) throws GitException {
+        try {
+            jobFile.readJobs(commit);
+            return false;
+        } catch (ConfigException e) {
+            return true;
+        }
     }
 
     /** Cancels the changes that a force-push removed, or that were submitted before shadow mode began. */
