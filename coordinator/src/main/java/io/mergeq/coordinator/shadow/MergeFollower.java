@@ -10,9 +10,7 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.landing.LandingCheck;
 import io.mergeq.core.mainline.MainlineBreakage;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Submission;
-import io.mergeq.core.queue.TargetSet;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
@@ -23,7 +21,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -46,12 +43,10 @@ public final class MergeFollower implements LandingCheck {
     private final MergeHistory history;
 
     /** The only change that may land. */
-    private @Nullable ChangeSpec nextChange;
+    private @Nullable ChangeId nextChange;
 
-    /** The breakage during which a change on its targets has passed. The next check may end it. */
-    private @Nullable MainlineBreakage repairedBreakage;
-
-    private @Nullable MainlineBreakage currentBreakage;
+    /** The commits of the queue's mainline since the latest landing, which may have been a fix. */
+    private final Set<String> commitsSinceLanding = new HashSet<>();
 
     public MergeFollower(
             CoordinatorConfig config, MergeLookup host, QueueService service, Mirror mirror, TargetAnalyzer analyzer) {
@@ -69,7 +64,6 @@ public final class MergeFollower implements LandingCheck {
     public String followHost() throws GitException {
         nextChange = null;
         ShadowQueue.State state = queue.readState();
-        currentBreakage = state.breakage();
         String mainlineCommit = state.mainlineCommit();
         Optional<List<MainlineMerge>> merges =
                 mainlineCommit == null ? Optional.empty() : history.listMerges(mainlineCommit);
@@ -77,33 +71,36 @@ public final class MergeFollower implements LandingCheck {
         if (mainlineCommit == null || merges.isEmpty()) {
             return mirror.fetchMainline();
         }
+        if (!commitsSinceLanding.contains(mainlineCommit)) {
+            commitsSinceLanding.clear();
+            commitsSinceLanding.add(mainlineCommit);
+        }
         if (merges.get().isEmpty() || !synchronizeChanges(state, merges.get())) {
             return mainlineCommit;
         }
         MainlineMerge first = merges.get().get(0);
         Attempt attempt = Lists.reverse(queue.listAttempts(state, first)).get(0);
         if (!attempt.isPending()) {
+            commitsSinceLanding.add(first.commit());
             return first.commit();
         }
-        if ((attempt.failsOnBrokenMainline() && !Objects.equals(state.breakage(), repairedBreakage))
-                || hasInvalidJobs(mainlineCommit)) {
+        if ((attempt.failsOnBrokenMainline() && isStillBroken(state.breakage())) || hasInvalidJobs(mainlineCommit)) {
             queue.cancelAttempt(attempt, Attempt.BREAKAGE_ACTOR);
         }
-        nextChange = attempt.getSpec();
+        nextChange = attempt.getSpec().id();
         return mainlineCommit;
     }
 
     @Override
     public Set<ChangeId> findBlockedChanges(List<Submission> changes) {
-        Set<ChangeId> blockedIds =
-                new HashSet<>(Lists.transform(changes, change -> change.spec().id()));
-        if (nextChange != null
-                && blockedIds.remove(nextChange.id())
-                && currentBreakage != null
-                && TargetSet.of(currentBreakage.targets()).intersects(nextChange.targets())) {
-            repairedBreakage = currentBreakage;
-        }
-        return blockedIds;
+        return changes.stream()
+                .map(change -> change.spec().id())
+                .filter(id -> !id.equals(nextChange))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isStillBroken(@Nullable MainlineBreakage breakage) {
+        return breakage != null && commitsSinceLanding.contains(breakage.commit());
     }
 
     /** Nothing lands on such a commit. */
