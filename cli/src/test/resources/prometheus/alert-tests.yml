@@ -141,7 +141,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: mergeq-failing, severity: warning }
             exp_annotations:
-              summary: The mainline's target graph is invalid, so every change affects all targets. See 'mergeq status'.
+              summary: The mainline's target graph is invalid, or lacks a target of a required job. See 'mergeq status'.
 
   - name: planner
     interval: 1m

@@ -85,4 +85,4 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: The mainline's target graph is invalid, so every change affects all targets. See 'mergeq status'.
+          summary: The mainline's target graph is invalid, or lacks a target of a required job. See 'mergeq status'.

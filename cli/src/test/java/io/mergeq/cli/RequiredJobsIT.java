@@ -6,19 +6,32 @@ import io.mergeq.api.HealthProblem;
 import io.mergeq.api.QueueSummary;
 import io.mergeq.api.VerdictDetail;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.cluster.ClusterDirectory;
+import io.mergeq.cli.cluster.LocalCluster;
+import io.mergeq.cli.cluster.LocalNode;
+import io.mergeq.cli.node.ProcessLock;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.BuildConfig;
+import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.config.RepositoryConfig;
+import io.mergeq.config.SandboxConfig;
+import io.mergeq.config.Timings;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,7 +40,18 @@ import org.junit.jupiter.api.io.TempDir;
 class RequiredJobsIT {
     private static final int BUDGET = 3;
 
-    /** Runs until the file {@code release} exists, and fails if the tree has a defect for this job. */
+    /** The slot of a killed CI job stays in use until its lease has expired. */
+    private static final Timings TIMINGS = new Timings(
+            Timings.DEFAULT.electionTimeout(),
+            Duration.ofSeconds(8),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(6),
+            Timings.DEFAULT.snapshotInterval());
+
+    /**
+     * Locks the first free one of three files, so that the kernel counts the running jobs. It then runs until the file
+     * {@code release} exists, and fails if the tree has a defect for this job.
+     */
     private static final String JOBS = """
         format: mergeq-jobs/1
         jobs:
@@ -35,6 +59,7 @@ class RequiredJobsIT {
             labels: [linux]
             command: &command |
               echo "output of $MERGEQ_JOB"
+              for slot in 1 2 3 excess; do exec 9>"$SIGNALS/slot-$slot"; if flock -n 9; then break; fi; done
               touch "$SIGNALS/$MERGEQ_JOB"
               until [ -e "$SIGNALS/release" ]; do sleep 0.1; done
               [ ! -e "app/$MERGEQ_JOB-defect" ]
@@ -68,7 +93,7 @@ class RequiredJobsIT {
 
     @Test
     void permanentWorkersRunTheJobsThroughLeaderAndWorkerKills() throws IOException {
-        try (ProcessCluster cluster = startCluster("--workers=1");
+        try (ProcessCluster cluster = startCluster(null);
                 CommandProcess linux = startWorker("linux")) {
             QueueClient client = cluster.createClient();
             ProcessCluster.waitUntil(
@@ -77,11 +102,12 @@ class RequiredJobsIT {
                             .map(HealthProblem::message)
                             .anyMatch("job macos has no worker with the labels macos"::equals));
             assertThat(cluster.runCommand("explain", "app").standardOutput()).contains("job macos has no worker");
-            awaitJob("linux");
+            awaitSignal("linux");
             assertThat(client.getChange("app").builds()).isEmpty();
 
             try (CommandProcess macos = startWorker("macos")) {
-                awaitJob("macos");
+                awaitSignal("macos");
+                awaitSignal("slot-" + BUDGET);
                 cluster.killNode(cluster.findLeader());
                 macos.getHandle().destroyForcibly();
                 macos.waitForResult();
@@ -114,11 +140,18 @@ class RequiredJobsIT {
             ProcessCluster.waitUntil(
                     "Buildbot",
                     () -> Files.exists(launcherFile) || !buildbot.getHandle().isAlive());
-            try (ProcessCluster cluster = startCluster("--launcher=" + launcherFile)) {
-                awaitJob("macos");
+            try (ProcessCluster cluster = startCluster(launcherFile)) {
+                awaitSignal("macos");
+                awaitSignal("slot-" + BUDGET);
                 cluster.killNode(cluster.findLeader());
-                // A run that is cancelled before its CI job starts has no activity log, so those logs need not be
-                // complete.
+                // Every second Buildbot worker has the label macos.
+                assertThat(IntStream.rangeClosed(1, BUDGET)
+                                .mapToObj(number ->
+                                        getBuildbotDirectory(2 * number).resolve("data/0"))
+                                .flatMap(dataDirectory -> ProcessLock.findOwner(dataDirectory).stream())
+                                .map(ProcessHandle::destroyForcibly))
+                        .contains(true);
+                // A run that is cancelled before its CI job starts has no activity log.
                 assertThat(assertVerdicts(cluster)).containsPattern("P3 +log +holds");
             }
         } finally {
@@ -136,6 +169,7 @@ class RequiredJobsIT {
             return queue.pendingCount() + queue.runningBuildCount() + queue.cancellingBuildCount() == 0;
         });
 
+        assertThat(signals.resolve("slot-excess")).doesNotExist();
         assertThat(remote.listLandedChangeIds()).containsExactlyInAnyOrder("server", "app");
         VerdictDetail verdict = client.getChange("defect").verdict();
         assertThat(verdict.message()).startsWith("job macos of build " + verdict.build() + " failed");
@@ -151,15 +185,19 @@ class RequiredJobsIT {
                         .contains("output of linux"));
         assertThat(cluster.runCommand("explain", "defect").standardOutput()).containsPattern("job macos +failed");
         Stream<Path> buildbotDirectories = IntStream.rangeClosed(1, 2 * BUDGET)
-                .mapToObj(number -> directory.resolve("buildbot/worker-" + number + "/mergeq/build"))
+                .mapToObj(this::getBuildbotDirectory)
                 .filter(Files::exists);
         Object[] arguments = Stream.concat(Stream.of("verify", directory.resolve("cluster")), buildbotDirectories)
                 .toArray();
         return cluster.runCommand(arguments).assertSuccess().standardOutput();
     }
 
-    private void awaitJob(String name) {
-        ProcessCluster.waitUntil("a run of " + name, () -> Files.exists(signals.resolve(name)));
+    private Path getBuildbotDirectory(int workerNumber) {
+        return directory.resolve("buildbot/worker-" + workerNumber + "/mergeq/build");
+    }
+
+    private void awaitSignal(String name) {
+        ProcessCluster.waitUntil("the signal " + name, () -> Files.exists(signals.resolve(name)));
     }
 
     private CommandProcess startWorker(String label) {
@@ -178,16 +216,28 @@ class RequiredJobsIT {
         return CommandProcess.startMergeq(Map.of(), "worker", "--config", config, "--slots=2");
     }
 
-    private ProcessCluster startCluster(String workerOption) {
-        ProcessCluster cluster = ProcessCluster.start(
-                directory.resolve("cluster"),
-                "--coordinators=3",
-                workerOption,
-                "--budget=" + BUDGET,
-                "--repository=" + remote.getUrl(),
-                "--build-command=true",
-                "--sandbox-env=SIGNALS=" + signals,
-                "--sandbox-write=" + signals);
+    /** Starts a cluster with the CI system of {@code launcherFile}, or with null one worker that has neither label. */
+    private ProcessCluster startCluster(@Nullable Path launcherFile) throws IOException {
+        ClusterDirectory root = new ClusterDirectory(directory.resolve("cluster"));
+        SandboxConfig sandbox = new SandboxConfig(
+                SandboxConfig.Type.BUBBLEWRAP,
+                List.of(),
+                List.of(signals),
+                List.of("SIGNALS=" + signals),
+                Optional.empty());
+        root.writeLocalCluster(
+                ClusterDefinition.createOnFreePorts(3, BUDGET)
+                        .withRepository(
+                                RepositoryConfig.of(remote.getUrl()),
+                                new BuildConfig(remote.getUrl(), "true", CommandProcess.TIMEOUT, sandbox)),
+                launcherFile == null ? 1 : 0);
+        root.writeTimings(TIMINGS);
+        if (launcherFile != null) {
+            for (LocalNode node : LocalCluster.load(root).listAllNodes()) {
+                Files.copy(launcherFile, node.directory().resolve(LauncherConfig.FILE_NAME));
+            }
+        }
+        ProcessCluster cluster = ProcessCluster.start(root.root());
         Stream.of("app", "server", "defect")
                 .forEach(id ->
                         cluster.runCommand("submit", "--id", id, "--ref", id).assertSuccess());

@@ -171,12 +171,12 @@ public final class CoordinatorNode implements AutoCloseable {
         Mirror mirror = repository.isShadow() ? writableMirror.withoutPushes() : writableMirror;
         codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
-        addCloseAction(TargetGraphCheck.start(repository, service, targets, health)::close);
+        MainlineInspector inspector = new MainlineInspector(mirror, targets);
+        addCloseAction(TargetGraphCheck.start(repository, service, targets, inspector.getJobTargets(), health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());
         addCloseAction(branches::close);
         LandingQueue landingQueue = LandingQueue.of(service, store::findSubmission);
-        MainlineInspector inspector = new MainlineInspector(mirror, targets);
         if (repository.isShadow()) {
             MergeFollower follower = new MergeFollower(config, codeHost.orElseThrow(), service, mirror, targets);
             Lander lander = new Lander(

@@ -5,6 +5,7 @@ import io.mergeq.api.HealthProblem;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.git.GitException;
+import io.mergeq.git.landing.JobTargets;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,12 +45,18 @@ public final class TargetGraphCheck implements AutoCloseable {
     }
 
     public static TargetGraphCheck start(
-            RepositoryConfig config, QueueService service, TargetAnalyzer analyzer, ClusterHealth health) {
+            RepositoryConfig config,
+            QueueService service,
+            TargetAnalyzer analyzer,
+            JobTargets jobTargets,
+            ClusterHealth health) {
         TargetGraphCheck check =
                 new TargetGraphCheck(service, analyzer, config.targetCommand().isPresent());
         health.addCheck(
                 HealthProblem.Kind.TARGET_GRAPH_INVALID,
-                () -> check.problem.filter(message -> service.getNodeStatus().isLeader()));
+                () -> check.problem
+                        .or(jobTargets::findProblem)
+                        .filter(message -> service.getNodeStatus().isLeader()));
         Future<?> unused = check.executor.scheduleWithFixedDelay(
                 check::checkMainline, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
         return check;

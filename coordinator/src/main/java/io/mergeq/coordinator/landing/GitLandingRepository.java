@@ -32,7 +32,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
         this.mirror = mirror;
         this.inspector = inspector;
         this.options = options;
-        this.jobFile = new JobFile(mirror.getGit());
+        this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets());
         this.pusher = new IntentPusher(mirror, options);
         this.atomicPushes = new AtomicPushCheck(mirror);
     }
@@ -68,6 +68,11 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
     @Override
     public List<RequiredJob> readJobs(String commit) throws GitException {
         return jobFile.readJobs(commit);
+    }
+
+    @Override
+    public void validateJobs(String commit) throws GitException {
+        jobFile.validateJobs(commit);
     }
 
     @Override

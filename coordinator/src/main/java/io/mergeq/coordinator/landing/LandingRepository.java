@@ -40,6 +40,9 @@ public interface LandingRepository {
     /** See {@link JobFile#readJobs}. */
     List<RequiredJob> readJobs(String commit) throws GitException;
 
+    /** See {@link JobFile#validateJobs}. */
+    void validateJobs(String commit) throws GitException;
+
     /** See {@link JobFile#countCommitsBeforeEdit}. */
     int countCommitsBeforeJobEdit(String tip, List<String> commits) throws GitException;
 

@@ -41,7 +41,7 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PushBise
         int unchangedJobsCount = repository.countCommitsBeforeJobEdit(tip, result.commits());
         if (unchangedJobsCount == 0 && !result.commits().isEmpty()) {
             try {
-                repository.readJobs(result.commits().get(0));
+                repository.validateJobs(result.commits().get(0));
             } catch (ConfigException e) {
                 rejectChange(firstId, tip, FailureReason.INVALID_JOB_FILE, String.valueOf(e.getMessage()));
                 return List.of();

@@ -7,8 +7,10 @@ import io.mergeq.coordinator.storage.HistoryReader;
 import io.mergeq.coordinator.storage.LoggedEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Sums the slot time of the checks of the mainline. They belong to no change, so only the event log holds them. It is thread-safe. */
 final class MainlineCheckTimes {
@@ -49,11 +51,22 @@ final class MainlineCheckTimes {
 
     private static long sumTimesMs(HistoryReader history, long startSequence, long endSequence) {
         return readEvents(history, startSequence, endSequence).stream()
-                .mapToLong(logged -> logged.event() instanceof QueueEvent.BuildFinished finished
-                                && finished.build().kind() == BuildKind.MAINLINE_CHECK
-                        ? logged.timeMs() - finished.build().fundedAtMs()
-                        : 0)
+                .mapToLong(logged -> findReleasedSlot(logged.event())
+                        .filter(build -> build.kind() == BuildKind.MAINLINE_CHECK)
+                        .map(build -> logged.timeMs() - build.fundedAtMs())
+                        .orElse(0L))
                 .sum();
+    }
+
+    /** Returns the build or run whose slot {@code event} releases. A build with jobs holds none. */
+    private static Optional<BuildSpec> findReleasedSlot(QueueEvent event) {
+        if (event instanceof QueueEvent.JobUpdated update && update.run().result() != null) {
+            return Optional.of(update.run().spec());
+        }
+        return event instanceof QueueEvent.BuildFinished finished
+                        && finished.build().job() == null
+                ? Optional.of(finished.build())
+                : Optional.empty();
     }
 
     private static List<LoggedEvent> readEvents(HistoryReader history, long startSequence, long endSequence) {

@@ -39,7 +39,12 @@ record OutcomeDigest(
         Map<BuildKind, Long> buildTimesMs = new EnumMap<>(BuildKind.class);
         for (BuildRecord build : outcome.builds()) {
             Range<Long> interval = WaitingTimes.getInterval(build, outcome);
-            buildTimesMs.merge(build.spec().kind(), interval.upperEndpoint() - interval.lowerEndpoint(), Long::sum);
+            long slotTimeMs = build.jobs().isEmpty()
+                    ? interval.upperEndpoint() - interval.lowerEndpoint()
+                    : build.jobs().stream()
+                            .mapToLong(job -> job.computeSlotTimeMs(interval.upperEndpoint()))
+                            .sum();
+            buildTimesMs.merge(build.spec().kind(), slotTimeMs, Long::sum);
         }
         return new OutcomeDigest(
                 summary,

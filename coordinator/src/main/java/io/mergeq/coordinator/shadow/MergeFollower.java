@@ -14,6 +14,7 @@ import io.mergeq.core.queue.Submission;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.landing.JobTargets;
 import io.mergeq.git.submission.MainlineMerge;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.time.Duration;
@@ -55,7 +56,7 @@ public final class MergeFollower implements LandingCheck {
                 .orElseThrow()
                 .pollInterval();
         this.mirror = mirror;
-        this.jobFile = new JobFile(mirror.getGit());
+        this.jobFile = new JobFile(mirror.getGit(), new JobTargets(analyzer));
         this.queue = new ShadowQueue(service, analyzer, config.limits().maxTargetsPerChange());
         this.history = new MergeHistory(mirror, host, pollInterval, InstantSource.system());
     }
@@ -106,7 +107,7 @@ public final class MergeFollower implements LandingCheck {
     /** Nothing lands on such a commit. */
     private boolean hasInvalidJobs(String commit) throws GitException {
         try {
-            jobFile.readJobs(commit);
+            jobFile.readDeclaredJobs(commit);
             return false;
         } catch (ConfigException e) {
             return true;

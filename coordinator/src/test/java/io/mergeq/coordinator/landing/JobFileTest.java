@@ -2,11 +2,14 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +49,9 @@ class JobFileTest {
         "'name: test, command: make', earlier job",
         "'name: lint', command: is required",
         "'name: lint, command: lint, label: [a]', unknown field",
-        "'name: lint, command: lint, targets: [//app/...]', prefix"
+        "'name: lint, command: lint, targets: [//app/...]', prefix",
+        "'name: lint, command: lint, targets: [x, typo]', matches no target",
+        "'name: lint, command: lint, targets: [xy*]', matches no target"
     })
     void failsChangeThatMakesTheFileInvalid(String fields, String expectedText) throws IOException {
         submitJobs(JOBS + "  - {" + fields + "}\n");
@@ -73,6 +78,33 @@ class JobFileTest {
         queue.runBuilds("change");
         queue.runLander();
         queue.assertLanded("change");
+    }
+
+    @Test
+    void jobAppliesToAllTargetsWhileTheMainlineLacksItsTarget() throws IOException {
+        queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS + "  - {name: arm, command: make, targets: [x*, y]}\n"));
+        queue.runLander();
+        assertThat(listJobs("z")).containsExactly("test");
+
+        String renamedTargets = LandingFixture.TARGETS.replace("name: y", "name: renamed");
+        queue.submitChange(
+                queue.remote.createBranch("rename", Map.of(TargetAnalyzer.TARGETS_FILE, renamedTargets)),
+                ChangeSpec.ALL_TARGETS,
+                null);
+        queue.runBuilds("rename");
+        queue.runLander();
+        queue.assertLanded("rename");
+        assertThat(listJobs("renamed")).containsExactly("test", "arm");
+
+        queue.remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, LandingFixture.TARGETS));
+        queue.runLander();
+        assertThat(listJobs("z")).containsExactly("test");
+    }
+
+    private List<String> listJobs(String target) {
+        return queue.getView().getLedger().getJobs().selectJobs(List.of(target)).stream()
+                .map(RequiredJob::name)
+                .toList();
     }
 
     private void submitJobs(String text) throws IOException {

@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.QueueStatistics;
 import io.mergeq.api.QueueStatistics.TargetCost;
+import io.mergeq.config.Labels;
 import io.mergeq.coordinator.http.InMemoryQueueService;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.core.attribution.AttributionCheck;
 import io.mergeq.core.command.AttributionCommand;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.SessionId;
+import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.Payload;
 import io.mergeq.core.queue.Submission;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +77,39 @@ class StatisticsReporterTest {
                 .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 2_800));
         assertThat(reporter.computeStatistics(new TimeRange(1_000, 3_000)).budgetUse())
                 .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 1_400));
+    }
+
+    @Test
+    void countsTheSlotTimeOfEachRequiredJob() {
+        applyCommand(0, new Command.OpenSession(SESSION, "worker", 4, 0, Labels.DEFAULT));
+        applyCommand(
+                0,
+                new MainlineCommand.UpdateMainline(
+                        new MainlineUpdate(null, "root", false, List.of(), false, List.of(), List.of()), 0));
+        applyCommand(
+                0,
+                new MainlineCommand.RequireJobs(
+                        "root",
+                        Stream.of("linux", "lint")
+                                .map(name -> new RequiredJob(name, "make", List.of(), List.of()))
+                                .toList()));
+        submitChange(0, "a", "x");
+        fundBuild(0, "a");
+        applyCommand(
+                0,
+                new AttributionCommand.FundCheck(
+                        AttributionCheck.Purpose.BASELINE, List.of("x"), new ChangeId("a"), SESSION));
+        // Each build is followed by the runs of its two jobs.
+        finishBuild(10, 2, BuildResult.PASSED);
+        finishBuild(20, 5, BuildResult.PASSED);
+        finishBuild(30, 6, BuildResult.PASSED);
+        applyCommand(70, new Command.CancelChange(new ChangeId("a"), "author", false));
+
+        QueueStatistics statistics = reporter.computeStatistics();
+
+        assertThat(statistics.targetCosts()).containsExactly(new TargetCost("x", 1, 10 + 70));
+        assertThat(statistics.budgetUse())
+                .contains(new QueueStatistics.BudgetUse(BuildDetail.Kind.MAINLINE_CHECK, 0, 0, 20 + 30));
     }
 
     @Test

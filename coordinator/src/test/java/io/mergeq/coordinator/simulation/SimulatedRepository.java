@@ -74,6 +74,10 @@ final class SimulatedRepository implements LandingRepository, IntentRemote {
         return cluster.jobs == null ? List.of() : cluster.jobs.readJobs(commit);
     }
 
+    /** Simulated jobs are always valid. */
+    @Override
+    public void validateJobs(String commit) {}
+
     @Override
     public int countCommitsBeforeJobEdit(String tip, List<String> commits) {
         return (int) commits.stream()

@@ -28,12 +28,16 @@ public record RequiredJob(String name, String command, List<String> labels, List
         return !workerLabels.isEmpty() && workerLabels.containsAll(labels);
     }
 
+    /** Returns whether {@code pattern}, an element of {@link #targets}, matches {@code target}. */
+    public static boolean matchesTarget(String pattern, String target) {
+        return pattern.endsWith("*")
+                ? target.regionMatches(0, pattern, 0, pattern.length() - 1)
+                : pattern.equals(target);
+    }
+
     private boolean appliesTo(String target) {
         return targets.isEmpty()
                 || target.equals(ChangeSpec.ALL_TARGETS)
-                || targets.stream()
-                        .anyMatch(pattern -> pattern.endsWith("*")
-                                ? target.regionMatches(0, pattern, 0, pattern.length() - 1)
-                                : pattern.equals(target));
+                || targets.stream().anyMatch(pattern -> matchesTarget(pattern, target));
     }
 }

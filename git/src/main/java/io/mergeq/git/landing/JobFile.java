@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Reads the required jobs of commits. Not thread-safe. */
 public final class JobFile {
@@ -23,16 +25,21 @@ public final class JobFile {
     private static final int MAX_JOB_COUNT = 32;
 
     private final Git git;
+    private final JobTargets targets;
 
-    /** The jobs of the latest tip and of the commits on it that keep the file, so that a landing need not read it. */
+    /** The declared jobs of the latest tip and of the commits on it that keep the file, so that a landing need not read it. */
     private final Map<String, List<RequiredJob>> jobsByCommit = new HashMap<>();
 
-    public JobFile(Git git) {
+    private String latestTip = "";
+    private List<RequiredJob> latestJobs = List.of();
+
+    public JobFile(Git git, JobTargets targets) {
         this.git = git;
+        this.targets = targets;
     }
 
     /** Throws a {@link ConfigException} with the line and the field if {@code text} is invalid. */
-    private static List<RequiredJob> parseJobs(String text) {
+    private static List<RequiredJob> parseJobs(String text, Predicate<String> isKnownPattern) {
         Set<String> names = new HashSet<>();
         return YamlSection.readText(
                 PATH,
@@ -49,19 +56,36 @@ public final class JobFile {
                             name,
                             job.requireValue("command", Values::parseScript),
                             readSet(job, "labels", Values::parseName),
-                            readSet(job, "targets", JobFile::parsePattern));
+                            readSet(job, "targets", pattern -> parsePattern(pattern, isKnownPattern)));
                 }));
     }
 
-    /** Returns no jobs if {@code commit} lacks the file, and throws a {@link ConfigException} if the file is invalid. */
-    public List<RequiredJob> readJobs(String commit) throws GitException {
-        List<RequiredJob> jobs = jobsByCommit.get(commit);
+    /** Returns no jobs if the mainline's {@code tip} lacks the file, and throws a {@link ConfigException} if the file is invalid. */
+    public List<RequiredJob> readJobs(String tip) throws GitException {
+        if (!tip.equals(latestTip)) {
+            latestJobs = targets.widenJobs(tip, readDeclaredJobs(tip));
+            latestTip = tip;
+        }
+        return latestJobs;
+    }
+
+    /** Like {@link #readJobs}, without comparing the jobs with the target graph. */
+    public List<RequiredJob> readDeclaredJobs(String tip) throws GitException {
+        List<RequiredJob> jobs = jobsByCommit.get(tip);
         if (jobs == null) {
-            jobs = loadJobs(commit);
+            jobs = loadJobs(tip, pattern -> true);
         }
         jobsByCommit.clear();
-        jobsByCommit.put(commit, jobs);
+        jobsByCommit.put(tip, jobs);
         return jobs;
+    }
+
+    /** Throws a {@link ConfigException} if the file of {@code commit} is invalid, or names a target that {@code commit} lacks. */
+    public void validateJobs(String commit) throws GitException {
+        Optional<Predicate<String>> isKnownPattern = targets.loadPatternTest(commit, loadJobs(commit, pattern -> true));
+        if (isKnownPattern.isPresent()) {
+            loadJobs(commit, isKnownPattern.get());
+        }
     }
 
     /** Returns how many leading {@code commits} on {@code tip} leave the file as it is. */
@@ -69,7 +93,7 @@ public final class JobFile {
         if (commits.isEmpty()) {
             return 0;
         }
-        List<RequiredJob> jobs = readJobs(tip);
+        List<RequiredJob> jobs = readDeclaredJobs(tip);
         String editingCommits = git.runCommand(
                         "rev-list", "--first-parent", tip + ".." + commits.get(commits.size() - 1), "--", PATH)
                 .output();
@@ -80,7 +104,7 @@ public final class JobFile {
         return unchanged.size();
     }
 
-    private List<RequiredJob> loadJobs(String commit) throws GitException {
+    private List<RequiredJob> loadJobs(String commit, Predicate<String> isKnownPattern) throws GitException {
         // Unlike cat-file, ls-tree tells an absent file from a damaged mirror.
         String entry = git.runCommand(
                         "ls-tree", "--format=%(objectmode) %(objectname) %(objectsize)", commit, "--", PATH)
@@ -92,17 +116,19 @@ public final class JobFile {
         if (!fields[0].startsWith("100") || Long.parseLong(fields[2]) > MAX_FILE_BYTES) {
             throw new ConfigException(PATH + ": must be a regular file of at most " + MAX_FILE_BYTES + " bytes");
         }
-        return parseJobs(git.runCommand("cat-file", "blob", fields[1]).output());
+        return parseJobs(git.runCommand("cat-file", "blob", fields[1]).output(), isKnownPattern);
     }
 
     private static List<String> readSet(YamlSection job, String key, Function<String, String> parser) {
         return List.copyOf(new TreeSet<>(job.findList(key, parser)));
     }
 
-    private static String parsePattern(String text) {
+    private static String parsePattern(String text, Predicate<String> isKnownPattern) {
         if (text.substring(0, text.length() - 1).contains("*") || text.endsWith("...")) {
             throw new IllegalArgumentException(
                     "'" + text + "' must be a target's name, or its prefix followed by one *");
+        } else if (!isKnownPattern.test(text)) {
+            throw new IllegalArgumentException("'" + text + "' matches no target of the target graph");
         }
         return text;
     }

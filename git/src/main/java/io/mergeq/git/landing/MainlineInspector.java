@@ -36,11 +36,17 @@ public final class MainlineInspector {
     private final Mirror mirror;
     private final ChangeApplier applier;
     private final TargetAnalyzer analyzer;
+    private final JobTargets jobTargets;
 
     public MainlineInspector(Mirror mirror, TargetAnalyzer analyzer) {
         this.mirror = mirror;
         this.applier = new ChangeApplier(mirror);
         this.analyzer = analyzer;
+        this.jobTargets = new JobTargets(analyzer);
+    }
+
+    public JobTargets getJobTargets() {
+        return jobTargets;
     }
 
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */

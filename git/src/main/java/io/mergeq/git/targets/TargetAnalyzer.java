@@ -9,6 +9,7 @@ import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -76,6 +77,17 @@ public final class TargetAnalyzer {
             throw e;
         } catch (IOException | ConfigException e) {
             return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Returns the names in the graph of {@code commit}, unless that graph cannot be loaded. */
+    public Optional<List<String>> findTargetNames(String commit) throws GitException {
+        try {
+            return Optional.of(source.loadGraph(commit).listNames());
+        } catch (GitException e) {
+            throw e;
+        } catch (IOException | ConfigException e) {
+            return Optional.empty();
         }
     }
 
