@@ -158,6 +158,26 @@ public record CoordinatorConfig(
                 repository);
     }
 
+    public CoordinatorConfig withPeerTokens(PeerTokens tokens) {
+        return new CoordinatorConfig(
+                clusterId,
+                nodeId,
+                peers,
+                listenHost,
+                dataDirectory,
+                budget,
+                policy,
+                timings,
+                limits,
+                new Credentials(
+                        tokens,
+                        credentials.sharedWorkerTokenHash(),
+                        credentials.users(),
+                        credentials.revocationTimesMs()),
+                tls,
+                repository);
+    }
+
     public CoordinatorConfig withRepository(RepositoryConfig newRepository) {
         return new CoordinatorConfig(
                 clusterId,

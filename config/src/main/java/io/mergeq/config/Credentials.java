@@ -9,17 +9,20 @@ import java.util.function.Supplier;
 /**
  * What a coordinator needs to authenticate its callers.
  *
- * @param peerToken the only secret: the coordinator presents it to its peers, and signs the tokens of workers with it
  * @param sharedWorkerTokenHash present until every worker of an upgraded cluster has a token of its own
  * @param revocationTimesMs supplies the current content of the {@link RevocationsFile}
  */
 public record Credentials(
-        Token peerToken,
+        PeerTokens peerTokens,
         Optional<TokenHash> sharedWorkerTokenHash,
         UserDirectory users,
         Supplier<Map<String, Long>> revocationTimesMs) {
     public static Credentials of(Token peerToken, List<User> users) {
-        return new Credentials(peerToken, Optional.empty(), UserDirectory.of(users), Map::of);
+        return new Credentials(PeerTokens.of(peerToken), Optional.empty(), UserDirectory.of(users), Map::of);
+    }
+
+    public Token peerToken() {
+        return peerTokens.current();
     }
 
     /** Returns whether {@code token} is authentic, is not revoked and {@linkplain #authenticatesCalls authenticates calls}. */
@@ -47,8 +50,9 @@ public record Credentials(
     public Optional<WorkerCredential> findSignedCredential(String token) {
         TokenHash hash = new Token(token).computeHash();
         return WorkerCredential.parseToken(new Token(token))
-                .filter(credential ->
-                        credential.createToken(peerToken).computeHash().equals(hash));
+                .filter(credential -> peerTokens.listAcceptedTokens().stream()
+                        .anyMatch(
+                                key -> credential.createToken(key).computeHash().equals(hash)));
     }
 
     public boolean isRevoked(WorkerCredential credential) {
@@ -65,15 +69,15 @@ public record Credentials(
         ReloadingFile<Map<String, Long>> revocations =
                 new ReloadingFile<>(RevocationsFile.getPath(usersFile), RevocationsFile::load);
         return new Credentials(
-                section.requireValue("peer_token", Token::parse),
+                PeerTokens.read(section),
                 section.findValue("worker_token_sha256", TokenHash::parse),
                 new UsersFile(usersFile),
                 revocations::getContent);
     }
 
     YamlDocument toYaml(Path usersFile) {
-        return new YamlDocument()
-                .putField("peer_token", peerToken.value())
+        return peerTokens
+                .toYaml()
                 .putFieldIfPresent("worker_token_sha256", sharedWorkerTokenHash.map(TokenHash::hex))
                 .putField("users_file", usersFile);
     }

@@ -47,6 +47,7 @@ final class NodeOptions {
                 members,
                 config.getHttpUrl(config.getSelf()),
                 config.credentials().peerToken().value(),
+                config.credentials().peerTokens()::acceptsToken,
                 isWorkerToken,
                 config.tls()
                         .map(tls -> new TransportOptions.TlsFiles(

@@ -1,7 +1,5 @@
 package io.mergeq.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -17,7 +15,6 @@ import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.TransportOptions.TlsFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,12 +63,9 @@ public final class NodeTransport implements AutoCloseable {
         });
     }
 
-    /** Serves {@code service} to callers that present the cluster id and the peer token. */
+    /** Serves {@code service} to callers that present the cluster id and a peer token. */
     public void addPeerService(BindableService service) {
-        addService(
-                service,
-                token -> MessageDigest.isEqual(
-                        token.getBytes(UTF_8), options.peerToken().getBytes(UTF_8)));
+        addService(service, options.isPeerToken());
     }
 
     /** Serves {@code service} to callers that present the cluster id and the worker token. */

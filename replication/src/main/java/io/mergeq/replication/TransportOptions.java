@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the address of each known node by id, this one included. They are the members of a new cluster; afterwards the
  *     log names the members
  * @param httpUrl the URL that this node announces to its peers
+ * @param peerToken what this node presents to its peers
  * @param tls required unless every address is loopback
  */
 public record TransportOptions(
@@ -23,6 +24,7 @@ public record TransportOptions(
         Map<String, RpcAddress> members,
         @Nullable URI httpUrl,
         String peerToken,
+        Predicate<String> isPeerToken,
         Predicate<String> isWorkerToken,
         @Nullable TlsFiles tls) {
     /** PEM files; the private key is in PKCS#8 format. */

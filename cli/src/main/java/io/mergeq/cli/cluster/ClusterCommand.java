@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             AddWorkerCommand.class,
             RemoveWorkerCommand.class,
             AddUserCommand.class,
-            RemoveUserCommand.class
+            RemoveUserCommand.class,
+            RotateTokenCommand.class
         })
 public final class ClusterCommand {}

@@ -138,13 +138,24 @@ public final class ConnectCommand implements Callable<Integer> {
         if (workersModified) {
             LocalCluster.stopNodes(cluster.listNodes(NodeRole.WORKER));
         }
-        if (modified || workersModified) {
+        if (workersModified || !coordinators.stream().allMatch(node -> hasSameLandingMode(node, repository))) {
             ConnectionWriter.restartCoordinators(cluster);
+        } else if (modified) {
+            cluster.restartNodes(coordinators);
         }
         if (repository.isShadow()) {
             return "Connected in shadow mode. Merge as usual, and read 'mergeq shadow-report'.";
         }
         return "Connected. To queue a pull request, add the label "
                 + repository.codeHost().orElseThrow().label() + ".";
+    }
+
+    /** Returns whether a leader with the loaded configuration of {@code node} may run beside one with {@code repository}. */
+    private static boolean hasSameLandingMode(LocalNode node, RepositoryConfig repository) {
+        RepositoryConfig stored =
+                node.coordinator().flatMap(CoordinatorConfig::repository).orElseThrow();
+        return stored.codeHost().isPresent()
+                && stored.isShadow() == repository.isShadow()
+                && stored.landing().fenceRef().equals(repository.landing().fenceRef());
     }
 }

@@ -66,6 +66,9 @@ final class ConnectOptions {
             description = "Where engineers and webhooks reach the cluster. Default: the coordinators' own URLs.")
     private Optional<String> publicUrl = Optional.empty();
 
+    @Option(names = "--rotate-webhook-secret", description = "Replace the key that signs webhooks.")
+    private boolean rotatesWebhookSecret;
+
     @Option(
             names = "--label",
             paramLabel = "NAME",
@@ -151,7 +154,9 @@ final class ConnectOptions {
                 parseFlag("--public-url", publicUrl, CodeHostConfig::parseBaseUrl)
                         .or(() -> stored.map(CodeHostConfig::publicUrl))
                         .orElse(firstCoordinatorUrl),
-                stored.map(CodeHostConfig::webhookSecret).orElseGet(Token::generate),
+                stored.filter(unused -> !rotatesWebhookSecret)
+                        .map(CodeHostConfig::webhookSecret)
+                        .orElseGet(Token::generate),
                 pollInterval
                         .or(() -> stored.map(CodeHostConfig::pollInterval))
                         .orElse(hostType.getDefaultPollInterval()),

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The processes of a cluster on this machine. */
 public final class LocalCluster {
@@ -45,6 +46,24 @@ public final class LocalCluster {
     void stopAllNodes() {
         stopNodes(listNodes(NodeRole.WORKER));
         stopNodes(listNodes(NodeRole.COORDINATOR));
+    }
+
+    /** Restarts those of {@code selected} that are running, one at a time, so that the queue keeps working. Returns their names. */
+    List<String> restartNodes(List<LocalNode> selected) {
+        List<LocalNode> coordinators = listNodes(NodeRole.COORDINATOR).stream()
+                .filter(LocalNode::isRunning)
+                .toList();
+        List<LocalNode> running = selected.stream().filter(LocalNode::isRunning).toList();
+        for (LocalNode node : running) {
+            stopNodes(List.of(node));
+            new LocalCluster(
+                            directory,
+                            Stream.concat(coordinators.stream(), Stream.of(node))
+                                    .distinct()
+                                    .toList())
+                    .startNodes(NodeLifetime.DETACHED);
+        }
+        return running.stream().map(LocalNode::name).toList();
     }
 
     public List<LocalNode> listAllNodes() {

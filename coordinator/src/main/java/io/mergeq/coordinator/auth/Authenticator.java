@@ -9,6 +9,7 @@ import io.mergeq.config.User;
 import io.mergeq.coordinator.auth.SessionCipher.Session;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
@@ -21,12 +22,16 @@ public final class Authenticator {
     private final SessionRevocations revocations;
     private final Credentials credentials;
     private final SessionCipher cipher;
+    private final List<SessionCipher> acceptedCiphers;
     private final InstantSource clock;
 
     public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
         this.revocations = revocations;
         this.credentials = credentials;
         this.cipher = new SessionCipher(credentials.peerToken());
+        this.acceptedCiphers = credentials.peerTokens().listAcceptedTokens().stream()
+                .map(SessionCipher::new)
+                .toList();
         this.clock = clock;
     }
 
@@ -91,7 +96,9 @@ public final class Authenticator {
     }
 
     private Session decryptSession(String token) {
-        return cipher.decryptSession(token)
+        return acceptedCiphers.stream()
+                .flatMap(accepted -> accepted.decryptSession(token).stream())
+                .findFirst()
                 .filter(decrypted -> clock.millis() < decrypted.expiresAtMs())
                 .orElseThrow(() -> new ApiException(
                         ErrorCode.UNAUTHENTICATED,

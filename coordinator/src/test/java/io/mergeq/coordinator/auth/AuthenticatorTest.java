@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.api.ErrorCode;
 import io.mergeq.api.SignInCode;
 import io.mergeq.config.Credentials;
+import io.mergeq.config.PeerTokens;
 import io.mergeq.config.Role;
 import io.mergeq.config.Token;
 import io.mergeq.config.TokenHash;
@@ -91,7 +92,9 @@ class AuthenticatorTest {
 
     private Authenticator createAuthenticator(Token key) {
         return new Authenticator(
-                new Credentials(key, Optional.empty(), () -> users, Map::of), new InMemoryRevocations(), () -> now);
+                new Credentials(PeerTokens.of(key), Optional.empty(), () -> users, Map::of),
+                new InMemoryRevocations(),
+                () -> now);
     }
 
     private static void assertUnauthenticated(Runnable call) {

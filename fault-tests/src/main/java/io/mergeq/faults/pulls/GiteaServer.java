@@ -86,27 +86,41 @@ public final class GiteaServer implements TestHost {
         client.sendJson("POST", "/orgs", Map.of("username", "wutong"));
         client.sendJson("POST", "/orgs/wutong/repos", Map.of("name", "monorepo", "default_branch", "main"));
         WRITERS.forEach(user -> setPermission(user, "write"));
-        createBotToken("bot-token", "write:repository", "write:issue", "read:user");
+        createWriteToken();
     }
 
     /** Returns the file with a new token of mergeq's account. */
     Path createBotToken(String name, String... scopes) throws IOException {
-        // Only a password can create a token.
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + BOT + "/tokens"))
+        String response =
+                sendTokenRequest("POST", "", Json.MAPPER.writeValueAsString(Map.of("name", name, "scopes", scopes)));
+        return Files.writeString(
+                directory.resolve(name),
+                Json.MAPPER.readTree(response).required("sha1").asText());
+    }
+
+    /** Revokes the token of {@link #getConnectArguments}, and writes a new one to its file. */
+    void replaceBotToken() throws IOException {
+        sendTokenRequest("DELETE", "/bot-token", "");
+        createWriteToken();
+    }
+
+    private void createWriteToken() throws IOException {
+        createBotToken("bot-token", "write:repository", "write:issue", "read:user");
+    }
+
+    /** Only a password can manage tokens. */
+    private String sendTokenRequest(String method, String path, String body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/api/v1/users/" + BOT + "/tokens" + path))
                 .header(
                         "Authorization",
                         "Basic " + Base64.getEncoder().encodeToString((BOT + ":" + PASSWORD).getBytes(UTF_8)))
                 .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        Json.MAPPER.writeValueAsString(Map.of("name", name, "scopes", scopes))))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        String response = HttpClient.newHttpClient()
+        return HttpClient.newHttpClient()
                 .sendAsync(request, HttpResponse.BodyHandlers.ofString())
                 .join()
                 .body();
-        return Files.writeString(
-                directory.resolve(name),
-                Json.MAPPER.readTree(response).required("sha1").asText());
     }
 
     public void setPermission(String user, String permission) {

@@ -63,14 +63,17 @@ class GiteaIT extends AbstractCodeHostIT {
 
     @Test
     @Order(5)
-    void webhooksAloneLandAStackAsSignedSquashedCommits() throws IOException {
+    void webhooksAloneLandAStackAsSignedSquashedCommitsWithRotatedSecrets() throws IOException {
         InstalledPrograms.requireProgram("ssh-keygen");
         Programs.runProgram(root, "", "ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", "key");
-        deployment.connectHost(
+        server.replaceBotToken();
+        String output = deployment.connectHost(
+                "--rotate-webhook-secret",
                 "--poll-interval=1h",
                 "--merge-method=squash",
                 "--signing-key=" + root.resolve("key"),
                 "--committer=Queue <queue@example.com>");
+        assertThat(output).containsPattern("CONFIGURED +a webhook");
         deployment.getWebhooks().setMode(WebhookProxy.Mode.RELIABLE);
 
         createScenario("squashed").runScenario(Scenario.Kind.STACK);

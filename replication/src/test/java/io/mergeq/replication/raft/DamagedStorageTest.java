@@ -173,7 +173,15 @@ class DamagedStorageTest extends ClusterFixture {
         TransportOptions options = startCluster(1).transport().getOptions();
         cluster.stopAllNodes();
         TransportOptions otherOptions = new TransportOptions(
-                "other", options.nodeId(), options.listenAddress(), options.members(), null, "a", "b"::equals, null);
+                "other",
+                options.nodeId(),
+                options.listenAddress(),
+                options.members(),
+                null,
+                "a",
+                "a"::equals,
+                "b"::equals,
+                null);
         assertThatThrownBy(() -> TestNode.start(
                         otherOptions, RaftLogOptions.createDefault(cluster.getDirectory(options.nodeId()))))
                 .hasMessageContainingAll("cluster=" + cluster.clusterId, "cluster=other");

@@ -51,6 +51,7 @@ record DirectCluster(List<TestNode> nodes) implements AutoCloseable {
                 members,
                 null,
                 config.credentials().peerToken().value(),
+                config.credentials().peerTokens()::acceptsToken,
                 config.credentials()::isWorkerToken,
                 tlsFiles);
     }

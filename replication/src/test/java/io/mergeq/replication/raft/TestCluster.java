@@ -108,7 +108,15 @@ final class TestCluster implements AutoCloseable {
         RaftLogOptions defaults = RaftLogOptions.createDefault(getDirectory(nodeId));
         TestNode node = TestNode.start(
                 new TransportOptions(
-                        clusterId, nodeId, createAddress(0), members, null, PEER_TOKEN, WORKER_TOKEN::equals, null),
+                        clusterId,
+                        nodeId,
+                        createAddress(0),
+                        members,
+                        null,
+                        PEER_TOKEN,
+                        PEER_TOKEN::equals,
+                        WORKER_TOKEN::equals,
+                        null),
                 new RaftLogOptions(
                         defaults.directory(),
                         defaults.electionTimeout(),

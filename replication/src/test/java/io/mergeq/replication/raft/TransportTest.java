@@ -49,7 +49,15 @@ class TransportTest extends ClusterFixture {
         assertThatThrownBy(() -> new ChannelFactory("cluster", "token", null).createChannel(address))
                 .hasMessageContaining("requires TLS");
         assertThatThrownBy(() -> new TransportOptions(
-                        "cluster", "a", address, Map.of("a", address), null, "token", "worker"::equals, null))
+                        "cluster",
+                        "a",
+                        address,
+                        Map.of("a", address),
+                        null,
+                        "token",
+                        "token"::equals,
+                        "worker"::equals,
+                        null))
                 .hasMessageContaining("requires TLS");
     }
 
