@@ -9,6 +9,7 @@ import io.mergeq.api.SubmitRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.api.simulation.Defect;
 import io.mergeq.api.simulation.SimulationSpec;
+import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.Changes;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;

@@ -7,6 +7,7 @@ import io.mergeq.api.ChangeState;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.cluster.ClusterDirectory;
+import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.BuildConfig;

@@ -3,14 +3,17 @@ package io.mergeq.cli.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.BranchSubmitRequest;
+import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.Hold;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.cli.testing.WorkerTokens;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -176,6 +179,42 @@ class OutagePageIT {
 
     @Test
     @Order(5)
+    void unreachableRemote() throws IOException {
+        client.getControls().pauseLanding("test");
+        String id = submitChange();
+        ProcessCluster.waitUntil(
+                "the passes of " + id,
+                () -> client.getChange(id).builds().stream()
+                                .anyMatch(build -> build.result() == BuildDetail.Result.PASSED)
+                        && client.getQueueSummary().runningBuildCount() == 0);
+        Path movedRemote = Files.move(Path.of(remote.getUrl()), root.resolveSibling("moved"));
+        client.getControls().resumeLanding();
+        browser.openChange(id);
+        browser.waitForText("main", "Nothing lands while the git remote fails", "no estimate");
+
+        Files.move(movedRemote, Path.of(remote.getUrl()));
+
+        browser.waitForText(".banner", "Landed");
+    }
+
+    @Test
+    @Order(6)
+    void requiredJobWithoutWorker() throws IOException {
+        String jobs = "format: mergeq-jobs/1\njobs: [{name: test, command: 'true', labels: [arm]}]\n";
+        remote.pushToMainline(Map.of(JobFile.PATH, jobs));
+        browser.clickElement("Queue");
+        browser.waitForText("main", "job test has no worker with the labels arm");
+        browser.openChange(submitChange());
+        browser.waitForText("main", "No build can pass: job test has no worker", "no estimate");
+
+        remote.pushToMainline(Map.of(JobFile.PATH, jobs.replace("arm", "default")));
+
+        browser.waitForText(".banner", "Landed");
+        waitForProblems();
+    }
+
+    @Test
+    @Order(7)
     void stoppedCiSystem(@TempDir Path directory) throws IOException {
         Path script = Files.writeString(directory.resolve("launch.sh"), "echo connection refused; exit 1");
         Path launcherFile = Files.writeString(

@@ -9,6 +9,7 @@ import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeExplanation;
 import io.mergeq.api.HealthProblem;
 import io.mergeq.api.client.QueueClient;
+import io.mergeq.cli.testing.Browser;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.InstalledPrograms;
 import io.mergeq.cli.testing.WorkerTokens;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows what pull requests show on a real Gitea, through outages, failures and pushes, and then disconnects it. */
 @RequiresSandbox
@@ -83,7 +85,7 @@ class GiteaStatusIT {
     }
 
     @Test
-    void explanationFollowsAnOutageOfTheHost() throws IOException {
+    void pageFollowsAnOutageOfTheHost(@TempDir Path profileDirectory) throws IOException {
         deployment.getClient().getControls().pauseLanding("test");
         TestPullRequest pullRequest =
                 openPullRequest("host", Map.of("m5/file", "text")).enterQueue().expectStatus("paused landing");
@@ -92,14 +94,22 @@ class GiteaStatusIT {
                 () -> explainChange(pullRequest, 1).change().builds().stream()
                         .anyMatch(build -> build.result() == BuildDetail.Result.PASSED));
 
-        server.runWhileStopped(() -> {
-            deployment.waitUntil(
-                    "the problem", () -> listProblems().contains(HealthProblem.Kind.CODE_HOST_UNAVAILABLE));
-            deployment.getClient().getControls().resumeLanding();
-            assertThat(explainChange(pullRequest, 1).waitReason()).isEqualTo(ChangeExplanation.WaitReason.REMOTE_ERROR);
-            assertThat(explainChange(pullRequest, 1).estimate()).isNull();
-        });
+        try (Browser browser = new Browser(profileDirectory)) {
+            browser.signIn(ClientConfig.load(deployment.getClusterDirectory().getClientConfigFile()));
+            server.runWhileStopped(() -> {
+                deployment.waitUntil(
+                        "the problem", () -> listProblems().contains(HealthProblem.Kind.CODE_HOST_UNAVAILABLE));
+                browser.waitForText("main", "polls of the code host fail");
+                deployment.getClient().getControls().resumeLanding();
+                assertThat(explainChange(pullRequest, 1).waitReason())
+                        .isEqualTo(ChangeExplanation.WaitReason.REMOTE_ERROR);
+                assertThat(explainChange(pullRequest, 1).estimate()).isNull();
+                browser.openChange("pr-" + pullRequest.getNumber() + "-1");
+                browser.waitForText("main", "no estimate");
+            });
 
+            browser.waitForText(".banner", "Landed");
+        }
         pullRequest.expectMerged();
         deployment.waitUntil("the end of the problem", () -> listProblems().isEmpty());
     }

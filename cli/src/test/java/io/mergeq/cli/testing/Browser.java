@@ -1,11 +1,10 @@
-package io.mergeq.cli.web;
+package io.mergeq.cli.testing;
 
 import static io.mergeq.cli.testing.InstalledPrograms.requireProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.mergeq.api.client.QueueClient;
-import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.config.ClientConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,10 +18,10 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium. Every operation waits until the page permits it. */
-final class Browser implements AutoCloseable {
-    final ChromeDriver driver;
+public final class Browser implements AutoCloseable {
+    public final ChromeDriver driver;
 
-    Browser(Path profileDirectory) {
+    public Browser(Path profileDirectory) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(requireProgram("chromium"))
                 .addArguments(
@@ -52,33 +51,33 @@ final class Browser implements AutoCloseable {
     }
 
     /** Waits until the first element that matches {@code selector} shows every one of {@code expectedTexts}. */
-    void waitForText(String selector, String... expectedTexts) {
+    public void waitForText(String selector, String... expectedTexts) {
         retryOperation(
                 () -> assertThat(driver.findElement(By.cssSelector(selector)).getText())
                         .contains(expectedTexts));
     }
 
-    void waitForCount(String selector, int expectedCount) {
+    public void waitForCount(String selector, int expectedCount) {
         retryOperation(
                 () -> assertThat(driver.findElements(By.cssSelector(selector))).hasSize(expectedCount));
     }
 
-    void waitForFocus(String expectedText) {
+    public void waitForFocus(String expectedText) {
         retryOperation(
                 () -> assertThat(driver.switchTo().activeElement().getText()).isEqualTo(expectedText));
     }
 
-    void focusElement(String selector) {
+    public void focusElement(String selector) {
         retryOperation(
                 () -> driver.executeScript("arguments[0].focus()", driver.findElement(By.cssSelector(selector))));
     }
 
-    void clickSelector(String selector) {
+    public void clickSelector(String selector) {
         retryOperation(() -> driver.findElement(By.cssSelector(selector)).click());
     }
 
     /** Loads the queue view of the first coordinator of {@code config}, as its user. */
-    void signIn(ClientConfig config) {
+    public void signIn(ClientConfig config) {
         driver.get("about:blank");
         // Reading the log discards the entries of earlier tests.
         driver.manage().logs().get(LogType.BROWSER);
@@ -87,24 +86,24 @@ final class Browser implements AutoCloseable {
         waitForText("main", "Pending", "Budget use");
     }
 
-    void openChange(String id) {
+    public void openChange(String id) {
         driver.executeScript("location.hash = '#/changes/' + arguments[0]", id);
         waitForText("dl", "Change\n" + id);
     }
 
-    void clickElement(String text) {
+    public void clickElement(String text) {
         retryOperation(() ->
                 driver.findElement(By.xpath("(//a|//button)[.='" + text + "']")).click());
     }
 
     /** Replaces the value of an input. A line feed in {@code text} submits its form. */
-    void enterText(String selector, String text) {
+    public void enterText(String selector, String text) {
         retryOperation(() -> driver.findElement(By.cssSelector(selector)).clear());
         driver.findElement(By.cssSelector(selector)).sendKeys(text);
     }
 
     /** Clicks the button with {@code label}, and confirms its dialog, with {@code input} unless that is null. */
-    void applyAction(String label, @Nullable String input) {
+    public void applyAction(String label, @Nullable String input) {
         clickElement(label);
         if (input != null) {
             enterText("dialog input", input);
