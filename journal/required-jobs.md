@@ -1,7 +1,7 @@
 # Required jobs
 
 Workers were interchangeable, so a defect of one platform passed on another and landed. The options below were compared by reading
-the code that each would change. Only the chosen ones were built, and their effect on latency at full load is not measured.
+the code that each would change. Only the chosen ones were built.
 
 ## What a job is in the state
 
@@ -36,5 +36,25 @@ jobs change. So the lander replicates them with `RequireJobs`. For an invalid fi
 land changes without a job that the push meant to add, so landing stops. A change to which no job applies runs all, because a
 misspelled target would otherwise land it unbuilt.
 
+A job with a misspelled target never ran beside another job that did apply. The lander now compares the jobs with the graph of each tip.
+An edit with an unknown target fails. For a target that disappears later, stopping all landing was rejected, because only a direct push
+could then repair a rename. Failing the rename would need the graph of every commit instead of every tip. So the job applies to all targets.
+
 An earlier worker would ignore a new field of `StartBuild`, and pass its own command. It has no labels, so it gets no runs, and runs use
 a message type that it cannot decode.
+
+## Latency
+
+Measured in virtual time with the real state machine and planner, in a variant of `RequiredJobsPlanningTest`: 1,200 changes at 300 an hour,
+builds of about 10 minutes, 1 to 3 of 300 log-uniform targets each, and 5% defects that fail one job. All jobs of a build take equally long,
+and there are no flakes. Every verdict was right. The figures are minutes, for seeds 1, 2 and 3.
+
+| Jobs | Slots | p50 | p95 | p99 | Slot time per change |
+| --- | --- | --- | --- | --- | --- |
+| None | 96 | 12.0, 11.9, 12.0 | 18.0, 17.5, 20.9 | 22.6, 20.4, 26.4 | 18.9, 20.4, 19.4 |
+| 1 | 96 | 12.0, 11.9, 12.1 | 18.1, 17.5, 21.0 | 22.4, 20.5, 26.4 | 18.9, 20.5, 19.5 |
+| 2 | 96 + 96 | 12.1, 12.0, 12.1 | 18.1, 17.5, 20.9 | 22.4, 20.5, 26.4 | 38.0, 41.1, 39.3 |
+| 2 | 192 + 96 | 12.4, 12.3, 12.5 | 18.6, 17.9, 21.6 | 22.6, 21.3, 26.5 | 39.3, 42.5, 40.5 |
+
+A larger pool for one job costs 0.4 minutes at p50 instead of gaining. The likely cause is that the planner prices slots by the free slots
+of all platforms, and so fills the small one with less valuable builds. Jobs are not measured at a budget of 800 or on real processes.
