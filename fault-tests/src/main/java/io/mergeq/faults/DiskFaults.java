@@ -1,7 +1,5 @@
 package io.mergeq.faults;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.cluster.LocalNode;
 import io.mergeq.cli.cluster.NodeRole;
 import java.io.IOException;
@@ -27,7 +25,7 @@ final class DiskFaults {
                     Files.createTempDirectory(node.directory(), "erased-"),
                     StandardCopyOption.REPLACE_EXISTING);
         } else {
-            deleteDirectory(node.dataDirectory());
+            Directories.deleteDirectory(node.dataDirectory());
         }
     }
 
@@ -74,10 +72,6 @@ final class DiskFaults {
                 .filter(process -> FaultCluster.runProgram(
                         "prlimit", "--pid=" + process.pid(), isFull ? "--fsize=0:" : "--fsize=unlimited:"))
                 .isPresent();
-    }
-
-    static void deleteDirectory(Path directory) throws IOException {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     private static Path getCopyDirectory(LocalNode node) {

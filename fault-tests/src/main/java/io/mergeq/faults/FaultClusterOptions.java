@@ -46,7 +46,7 @@ final class FaultClusterOptions {
 
     void deleteIfTemporary(Path root) throws IOException {
         if (dataDirectory == null) {
-            DiskFaults.deleteDirectory(root);
+            Directories.deleteDirectory(root);
         }
     }
 

@@ -132,7 +132,7 @@ public final class FaultInjector {
                 target.name() + " to recover or exit",
                 () -> !target.isRunning() || cluster.hasStatus(target, NodeStatus::ready));
         if (!target.isRunning()) {
-            DiskFaults.deleteDirectory(raftDirectory);
+            Directories.deleteDirectory(raftDirectory);
             cluster.startNode(target);
         }
     }

@@ -2,8 +2,6 @@ package io.mergeq.faults.pulls;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.cluster.ClusterDirectory;
 import io.mergeq.cli.cluster.LocalCluster;
@@ -12,6 +10,7 @@ import io.mergeq.cli.cluster.NodeRole;
 import io.mergeq.cli.cluster.Polling;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.Directories;
 import io.mergeq.faults.FaultInjector;
 import io.mergeq.faults.git.ProcessTreeSampler;
 import java.io.Closeable;
@@ -219,7 +218,7 @@ final class Deployment implements Closeable {
     /** Stops everything, and deletes the directory that holds its files. */
     void closeAndDelete() throws IOException {
         close();
-        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+        Directories.deleteDirectory(root);
     }
 
     /** Buildbot gets more workers than {@code budget}, so that only mergeq can limit the builds. */

@@ -1,13 +1,12 @@
 package io.mergeq.faults.pulls;
 
 import com.google.common.base.Preconditions;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.Main;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.cli.Table;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.Directories;
 import io.mergeq.faults.FaultInjector;
 import io.mergeq.faults.pulls.github.GitHubServer;
 import io.mergeq.verification.cluster.CheckResult;
@@ -113,7 +112,7 @@ public final class PullRequestsCommand implements Callable<Integer> {
         if (result.checks().stream().anyMatch(check -> check.status() != CheckResult.Status.HOLDS)) {
             return ExitStatus.NEGATIVE_RESULT;
         }
-        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+        Directories.deleteDirectory(root);
         return ExitStatus.SUCCESS;
     }
 

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.UserDetail;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.LoopbackPorts;
+import io.mergeq.faults.Directories;
 import io.mergeq.git.testing.RequiresSandbox;
 import java.net.CookieManager;
 import java.net.URI;
@@ -100,7 +99,7 @@ class SignInIT {
                             .statusCode())
                     .isEqualTo(403);
         }
-        MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+        Directories.deleteDirectory(root);
     }
 
     private UserDetail runLogin(Path root, String code) throws Exception {
