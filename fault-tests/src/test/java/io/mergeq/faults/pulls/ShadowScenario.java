@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.mergeq.api.ChangeState;
 import io.mergeq.api.ShadowReport;
 import io.mergeq.api.ShadowReport.Outcome;
 import io.mergeq.cli.testing.CommandProcess;
@@ -32,8 +33,15 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
         assertThatThrownBy(() -> deployment.runMergeq(List.of("disconnect")))
                 .hasMessageContaining("--admin-token-file is required");
 
+        deployment.getClient().getControls().pauseLanding("test");
+        TestPullRequest queued = openPullRequest(
+                        "left-behind", deployment.getRepository().getInitialCommit(), "m9/file", "text")
+                .enterQueue();
+
         assertThat(deployment.disconnectHost()).contains("Disconnected.", "statuses and comments");
 
+        deployment.getClient().getControls().resumeLanding();
+        queued.awaitVerdict(ChangeState.CANCELLED);
         assertThat(readSettings(server)).isEqualTo(initialSettings);
         assertThat(runGit("ls-remote", server.getCloneUrl())).doesNotContain("mergeq");
     }
