@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 
@@ -52,7 +53,8 @@ public final class Mirror {
                         new MirrorMaintenance(addDamageDetection(uncheckedGit), files, directory),
                         new CompleteCommits(() -> scheduler.getReportCount() + repair.getGeneration()),
                         new RemoteReadLimiter(maxReadsPerSecond.orElse(Integer.MAX_VALUE)),
-                        new ReentrantLock(true)));
+                        new ReentrantLock(true),
+                        ConcurrentHashMap.newKeySet()));
         this.allowsPushes = true;
     }
 

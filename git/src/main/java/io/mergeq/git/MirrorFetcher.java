@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
@@ -21,14 +22,19 @@ final class MirrorFetcher {
     private final Git uncheckedGit;
     private final SharedState shared;
 
-    /** What all views of one mirror have in common. */
+    /**
+     * What all views of one mirror have in common.
+     *
+     * @param requestedCommits the absent commits of the threads that wait for {@code mainlineLock}
+     */
     record SharedState(
             MirrorFiles files,
             MirrorRepair repair,
             MirrorMaintenance maintenance,
             CompleteCommits completeCommits,
             RemoteReadLimiter readLimiter,
-            ReentrantLock mainlineLock) {}
+            ReentrantLock mainlineLock,
+            Set<String> requestedCommits) {}
 
     MirrorFetcher(Mirror mirror, Git uncheckedGit, SharedState shared) {
         this.mirror = mirror;
@@ -68,7 +74,13 @@ final class MirrorFetcher {
         // Git downloads a requested commit again unless a ref reaches it, so complete ones are not requested.
         Set<String> absentCommits = findAbsentCommits(shared.completeCommits.findUnknownCommits(commits));
         if (!absentCommits.isEmpty()) {
-            runWithMainlineLock(() -> fetchMissingCommits(absentCommits));
+            shared.requestedCommits.addAll(absentCommits);
+            try {
+                runWithMainlineLock(
+                        () -> tryFetchRequestedCommits(absentCommits) || fetchMissingCommits(absentCommits));
+            } finally {
+                shared.requestedCommits.removeAll(absentCommits);
+            }
         }
         // An interrupted fetch can leave a commit without its trees.
         Set<String> otherCommits = Sets.difference(Set.copyOf(commits), absentCommits);
@@ -119,6 +131,25 @@ final class MirrorFetcher {
         GitResult result =
                 uncheckedGit.runUnchecked(joinLines(commits), List.of("cat-file", "--batch-check=%(objectname)"));
         return Sets.difference(Set.copyOf(commits), result.output().lines().collect(Collectors.toSet()));
+    }
+
+    /**
+     * Fetches {@code commits} together with those of the waiting threads, so that a burst of builds needs two fetches. Returns
+     * whether it did. After an error each thread fetches alone, because one missing commit makes a whole fetch fail.
+     */
+    private boolean tryFetchRequestedCommits(Set<String> commits) {
+        Set<String> batch = shared.completeCommits.findUnknownCommits(
+                Stream.concat(commits.stream(), shared.requestedCommits.stream())
+                        .toList());
+        if (commits.containsAll(batch) || Collections.disjoint(commits, batch)) {
+            return false;
+        }
+        shared.requestedCommits.removeAll(batch);
+        try {
+            return fetchMissingCommits(batch);
+        } catch (GitException e) {
+            return false;
+        }
     }
 
     /** Returns false if another thread has fetched {@code commits} meanwhile. */

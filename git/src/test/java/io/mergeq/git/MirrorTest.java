@@ -2,13 +2,17 @@ package io.mergeq.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +66,23 @@ class MirrorTest {
     }
 
     @Test
+    void sharesOneFetchAmongWaitingThreads() throws IOException {
+        List<String> commits = createCommits("a", "b", "c", "d");
+
+        assertThat(fetchConcurrently(commits)).containsOnly(true);
+        assertThat(mirror.containsCommits(commits)).isTrue();
+        assertThat(Files.readAllLines(mirror.getDirectory().resolve("fetches"))).hasSize(2);
+    }
+
+    @Test
+    void missingCommitFailsOnlyItsOwnFetch() throws IOException {
+        List<String> commits = new ArrayList<>(createCommits("a", "b", "c"));
+        commits.add(2, "1".repeat(40));
+
+        assertThat(fetchConcurrently(commits)).containsExactly(true, true, false, true);
+    }
+
+    @Test
     void cloneWritesCommitGraph() throws IOException {
         mirror.fetchMainline();
 
@@ -88,5 +109,41 @@ class MirrorTest {
         mirror.getRemoteGit().withVariable("HOME", home.toString()).runCommand("gc");
 
         assertThat(mirror.containsCommits(commits)).isTrue();
+    }
+
+    private List<String> createCommits(String... branches) throws IOException {
+        List<String> commits = new ArrayList<>();
+        for (String branch : branches) {
+            commits.add(remote.createBranch(branch, Map.of(branch, "1")).commit());
+        }
+        return commits;
+    }
+
+    /** Fetches each commit on its own thread, and holds the first fetch until the others wait. Returns which succeeded. */
+    private List<Boolean> fetchConcurrently(List<String> commits) throws IOException {
+        String uploadPack = "echo >> fetches; until [ -e released ]; do sleep 0.02; done; git upload-pack";
+        mirror.getGit().runCommand("config", "remote.mergeq.uploadPack", uploadPack);
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        for (String commit : commits) {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            Thread thread = new Thread(() -> result.complete(tryFetchCommit(commit)));
+            thread.start();
+            await().until(() -> results.isEmpty()
+                    ? Files.exists(mirror.getDirectory().resolve("fetches"))
+                    : Stream.of(thread.getStackTrace())
+                            .anyMatch(frame -> frame.getMethodName().equals("runWithMainlineLock")));
+            results.add(result);
+        }
+        Files.createFile(mirror.getDirectory().resolve("released"));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    private boolean tryFetchCommit(String commit) {
+        try {
+            mirror.fetchCommits(List.of(commit));
+            return true;
+        } catch (GitException e) {
+            return false;
+        }
     }
 }
