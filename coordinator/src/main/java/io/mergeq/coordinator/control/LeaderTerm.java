@@ -1,5 +1,6 @@
 package io.mergeq.coordinator.control;
 
+import com.google.common.collect.Lists;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.clock.QueueClock;
@@ -24,6 +25,9 @@ import java.util.function.Supplier;
 
 /** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
 final class LeaderTerm {
+    /** A request waits behind at most this many of the planner's commands, which take the state thread about 0.1 ms each. */
+    static final int MAX_ROUND_PART_SIZE = 256;
+
     private final long term;
     private final EventLoop loop;
     private final ReplicatedLog<Proposal> log;
@@ -89,14 +93,17 @@ final class LeaderTerm {
         return log.confirmLeadership(term).thenComposeAsync(unused -> grantLeases(sessions), loop);
     }
 
-    /** Moves a round from the planner's loop to the state thread, whose batcher splits it into entries. */
+    /** Moves a round from the planner's loop to the state thread in parts. Each waits until the previous one is applied. */
     private CompletableFuture<Void> executeRound(List<Command> round) {
-        return CompletableFuture.completedFuture(EncodedCommand.encodeCommands(round))
-                .thenComposeAsync(
-                        encodedRound -> CompletableFuture.allOf(encodedRound.stream()
-                                .map(commands::executeCommand)
-                                .toArray(CompletableFuture<?>[]::new)),
-                        loop);
+        CompletableFuture<Void> applied = CompletableFuture.allOf();
+        for (List<Command> part : Lists.partition(round, MAX_ROUND_PART_SIZE)) {
+            List<EncodedCommand> encodedPart = EncodedCommand.encodeCommands(part);
+            applied = applied.thenComposeAsync(
+                    unused -> CompletableFuture.allOf(
+                            encodedPart.stream().map(commands::executeCommand).toArray(CompletableFuture<?>[]::new)),
+                    loop);
+        }
+        return applied;
     }
 
     /** Adds to a forwarded command what only the leader knows. */

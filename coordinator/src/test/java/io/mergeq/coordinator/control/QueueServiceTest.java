@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.mergeq.api.ApiLimits;
 import io.mergeq.coordinator.QueueService;
 import io.mergeq.coordinator.ServiceUnavailableException;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.Rejection;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +32,27 @@ class QueueServiceTest {
         assertThat(accepted).isCompletedWithValue(Optional.empty());
         assertThat(conflicting.getNow(null).orElseThrow().reason()).isEqualTo(Rejection.Reason.CONFLICTING_CONTENT);
         assertThat(cluster.consensus.getEntryCount()).isEqualTo(entryCount + 1);
+    }
+
+    @Test
+    void largeRoundIsCommittedInParts() {
+        int buildCount = 2 * LeaderTerm.MAX_ROUND_PART_SIZE + 1;
+        cluster.addWorker("worker", buildCount);
+        var budget = follower.executeCommand(new Control.SetBudget(buildCount, "admin"));
+        cluster.loop.advanceTime(2_000);
+        assertThat(budget).isCompletedWithValue(Optional.empty());
+
+        var submissions = follower.executeCommands(IntStream.range(0, buildCount)
+                .mapToObj(index -> createSubmission("c" + index, "t" + index, 60))
+                .toList());
+        Set<Integer> chargedCounts = new TreeSet<>();
+        for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+            chargedCounts.add(cluster.getLedger().getChargedBuilds().size());
+            cluster.loop.advanceTime(1);
+        }
+
+        assertThat(submissions).isCompleted();
+        assertThat(chargedCounts).containsExactly(0, LeaderTerm.MAX_ROUND_PART_SIZE, buildCount - 1, buildCount);
     }
 
     @Test
