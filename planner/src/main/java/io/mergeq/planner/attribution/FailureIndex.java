@@ -68,7 +68,8 @@ final class FailureIndex implements Monitor {
     }
 
     private void addIfFailing(PendingChange change) {
-        if (!BuildFailure.listFailures(change).isEmpty()) {
+        if (!changes.containsKey(change.getId())
+                && !BuildFailure.listFailures(change).isEmpty()) {
             changes.put(change.getId(), change);
         }
     }
