@@ -16,11 +16,22 @@ public final class AttributingPlanner implements Planner {
     /** After this many rounds without the policy, one round has all commands, so that a stream of failures starves nothing. */
     private static final int MAX_EXCLUSIVE_ROUNDS = 16;
 
+    /**
+     * The same limit in time, for a queue of at least {@link #MIN_BUSY_CHANGE_COUNT} changes. Each round takes a commit, during
+     * which such a queue frees slots and reports the next failure.
+     */
+    private static final long MAX_EXCLUSIVE_MS = 20;
+
+    private static final int MIN_BUSY_CHANGE_COUNT = 100;
+
+    private final QueueView queue;
     private final Planner policy;
     private final FailureAttribution attribution;
     private int exclusiveRoundCount;
+    private long exclusiveSinceMs;
 
     public AttributingPlanner(QueueView queue, Planner policy) {
+        this.queue = queue;
         this.policy = policy;
         this.attribution = new FailureAttribution(queue);
     }
@@ -38,7 +49,12 @@ public final class AttributingPlanner implements Planner {
 
     @Override
     public List<Command> planRound(long nowMs) {
-        boolean isShared = exclusiveRoundCount == MAX_EXCLUSIVE_ROUNDS;
+        if (exclusiveRoundCount == 0) {
+            exclusiveSinceMs = nowMs;
+        }
+        boolean isShared = exclusiveRoundCount == MAX_EXCLUSIVE_ROUNDS
+                || (nowMs - exclusiveSinceMs >= MAX_EXCLUSIVE_MS
+                        && queue.countPendingAndHeldChanges() >= MIN_BUSY_CHANGE_COUNT);
         List<Command> commands = attribution.planRound(nowMs, isShared);
         if (!commands.isEmpty() && !isShared) {
             exclusiveRoundCount++;
