@@ -7,7 +7,7 @@ change read "It will probably fail" during an outage, statuses were a minute sta
 
 ## Options
 
-Only the chosen options were built. The figures are computed, not measured.
+Only the chosen options were built. The figures in this table are computed, not measured.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
@@ -19,6 +19,17 @@ Only the chosen options were built. The figures are computed, not measured.
 | Which log lines does a comment quote? | Error lines, but only their locations in a public repository | Always quoting would publish logs that sign-in restricts to writers |
 | What does an ignored path affect? | A target of its own, without dependents | With no target, two independent changes that conflict in a changelog would break the merge in every build that includes both |
 | Statistics of a long period? | An even sample of 5,000 changes and 1,024 blocks of events | Reading everything is unbounded. Stored aggregates need a new format, and would not cover existing history |
+
+## Requests
+
+`benchmarks/run pull-requests --no-buildbot --queued N` before and after the change to statuses, one run each, side by side on a busy machine. These runs are short, so polls and a
+failover weigh more per pull request than at full load.
+
+| Landed, and duration | API requests before | After |
+| --- | --- | --- |
+| 96 in 6 minutes | 2,400 | 2,415 |
+| 77 in 18 minutes | 2,381 | 2,390 |
+| An hour's rate while idle, from 100 s and from 300 s | 2,051 and 1,175 | 2,231 and 1,440 |
 
 ## What remains
 
