@@ -37,7 +37,7 @@ class Record:
     minority_outages: list[Json] = field(default_factory=list)
     # links, surviving_nodes and the time from which they were connected, for each death that followed a link fault.
     link_faults: list[Json] = field(default_factory=list)
-    # node, start and end of each interval that begins after that node's upgrade and ends before the next upgrade.
+    # node, start and end of each interval that begins after that node's upgrade or rotation step, until the next.
     upgrade_stages: list[Json] = field(default_factory=list)
     # The release that the cluster ran first, if it was upgraded.
     previous_release: str = ""
@@ -58,6 +58,12 @@ class Record:
     max_jobs: int = 0
     # number, kind, the approved commit that may land (or None), and the final is_merged, has_label and comments.
     pull_requests: list[Json] = field(default_factory=list)
+    # number, head, commit and the expected outcome of each merge on the host in shadow mode, oldest first.
+    merges: list[Json] = field(default_factory=list)
+    # The merges in GET /v1/shadow-report after the run.
+    reported_merges: list[Json] = field(default_factory=list)
+    # The refs, settings, comments and statuses on the host that the audit did not create, in shadow mode.
+    host_writes: list[object] = field(default_factory=list)
     # The labels of each worker, if the mainline requires jobs.
     worker_labels: dict[str, list[str]] = field(default_factory=dict)
     # kind and is_reported of each problem that the audit caused.

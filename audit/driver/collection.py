@@ -8,6 +8,7 @@ from audit.driver.client import Client
 from audit.driver.context import Context
 from audit.driver.polling import wait_until
 from audit.driver.pull_requests import collect_pull_requests
+from audit.driver.shadow import collect_shadow_report
 from audit.record import Json, has_incident
 
 IDLE_TIMEOUT_S = 180
@@ -93,8 +94,10 @@ def collect_git_state(context: Context) -> None:
 
 def collect_final_state(context: Context) -> None:
     record, client = context.record, context.client
-    if context.gitea:
+    if record.pull_requests:
         collect_pull_requests(context)
+    if record.merges:
+        collect_shadow_report(context)
     wait_for_idle_queue(context)
     record.changes = read_changes(client)
     if record.mode == "git":

@@ -22,6 +22,11 @@ def open_session(context: Context, client: Client) -> Client:
     return session
 
 
+def present_token(client: Client, operation: str) -> None:
+    for node in range(len(client.addresses)):
+        client.send_once(operation, "/v1/queue", node=node)
+
+
 def reuse_signed_out_sessions(context: Context, random: Random) -> None:
     """Old sessions are reused too, because later faults erase the disks that stored their revocation."""
     sessions = []
@@ -29,8 +34,7 @@ def reuse_signed_out_sessions(context: Context, random: Random) -> None:
         sessions.append(open_session(context, context.client))
         sessions[-1].send_with_retries("sign_out", "/v1/sign-out", {})
         for session in (sessions[-1], *random.choices(sessions, k=2)):
-            for node in range(len(context.client.addresses)):
-                session.send_once("revoked_token", "/v1/queue", node=node)
+            present_token(session, "revoked_token")
 
 
 def remove_user(context: Context, random: Random) -> None:
@@ -41,6 +45,5 @@ def remove_user(context: Context, random: Random) -> None:
     session = open_session(context, user)
     cluster.run_cluster_command("remove-user", name)
     time.sleep(RELOAD_TOLERANCE_S)
-    for node in range(len(context.client.addresses)):
-        for client in (user, session):
-            client.send_once("revoked_token", "/v1/queue", node=node)
+    for client in (user, session):
+        present_token(client, "revoked_token")

@@ -68,9 +68,10 @@ class Gitea:
         wait_until(lambda: not self.send_request("GET", REPOSITORY)["empty"], 60)
         self.send_request("POST", f"{REPOSITORY}/forks", {"name": "audit"})
 
-    def create_connection_flags(self) -> list[object]:
-        """Returns the flags of `mergeq connect gitea`."""
+    def create_connection_flags(self, is_shadow: bool) -> list[object]:
+        """Returns the flags of `mergeq connect gitea`. The token can write even in shadow mode, so a write shows."""
         body = {"name": "audit", "scopes": ["write:repository", "write:issue", "read:user"]}
         token_file = self._directory / "queue-token"
         token_file.write_text(self.send_request("POST", "/users/queue/tokens", body, "queue")["sha1"])
-        return ["--token-file", token_file, "--admin-token-file", self._directory / "admin-token"]
+        mode_flags = ["--shadow"] if is_shadow else ["--admin-token-file", self._directory / "admin-token"]
+        return ["--token-file", token_file, *mode_flags]

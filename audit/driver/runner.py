@@ -75,7 +75,7 @@ def create_context(options: Options, scenario: Scenario, record: Record, gitea: 
     flags += prepare_repository(scenario, remote, cluster, gitea) if options.mode == "git" else []
     cluster.create_configuration(flags, record.settings)
     if gitea:
-        connection_flags = gitea.create_connection_flags()
+        connection_flags = gitea.create_connection_flags(scenario.is_shadow)
         cluster.run_checked_command("connect", "gitea", "--data-dir", cluster.directory, *connection_flags)
     client = Client(cluster.read_addresses(), cluster.read_token("client.yaml"), record)
     return Context(directory, cluster, client, remote, record, Event(), Event(), Network(names), gitea)
@@ -85,8 +85,8 @@ def run_load(context: Context, options: Options, scenario: Scenario) -> None:
     def is_complete() -> bool:
         expected_names = {fault.__name__ for faults in scenario.faults_by_scope.values() for fault in faults}
         has_every_fault = expected_names <= {fault["name"] for fault in context.record.faults}
-        has_every_kind = not context.gitea or set(KINDS) <= {entry["kind"] for entry in context.record.pull_requests}
-        is_covered = has_every_fault and has_every_kind
+        kinds = {entry["kind"] for entry in context.record.pull_requests}
+        is_covered = has_every_fault and (not kinds or kinds.issuperset(KINDS))
         return (is_covered or bool(options.load_seconds)) and not context.cluster.previous_executables
 
     injectors = [partial(inject_faults, scope, faults) for scope, faults in scenario.faults_by_scope.items()]

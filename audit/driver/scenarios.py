@@ -26,6 +26,8 @@ from audit.driver.required_jobs import (
     submit_platform_defects,
 )
 from audit.driver.restore import create_backups
+from audit.driver.rotation import rotate_secret
+from audit.driver.shadow import merge_pull_requests
 from audit.driver.simulated_load import (
     read_filtered_lists,
     submit_batches,
@@ -55,6 +57,7 @@ class Scenario:
     settings: Json = field(default_factory=dict)
     has_proxies: bool = False
     has_code_host: bool = False
+    is_shadow: bool = False
     previous_release: str = ""
     configure_cluster: Callable[[Context], None] | None = None
     # Tasks that run until the queue is idle.
@@ -153,6 +156,12 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             {"coordinators": LEADER_FAULTS, "remote": [pause_code_host]},
             has_code_host=True,
         )
+        scenarios["shadow"] = Scenario(
+            [*[read_state] * 3, merge_pull_requests],
+            {"coordinators": LEADER_FAULTS, "workers": WORKER_FAULTS, "remote": [pause_code_host]},
+            has_code_host=True,
+            is_shadow=True,
+        )
         scenarios["required-jobs"] = Scenario(
             [*COMMON_CLIENTS, *[submit_branches] * 2, submit_platform_defects],
             {
@@ -164,6 +173,9 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
         )
     else:
         scenarios["link-faults"] = Scenario(clients, {"coordinators": LINK_FAULTS}, has_proxies=True)
+        scenarios["rotation"] = Scenario(
+            clients, {"coordinators": [rotate_secret]}, extra_tasks=[reuse_signed_out_sessions]
+        )
         scenarios["suspects"] = Scenario(
             # An urgent change may pass its prerequisite, and then rightly fails.
             [read_state, *[submit_simulated_changes] * 10, *[submit_suspects] * 3],

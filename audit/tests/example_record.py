@@ -193,6 +193,13 @@ def create_jobs_record() -> Record:
     return record
 
 
+def create_shadow_record() -> Record:
+    record = create_record()
+    record.merges = [{"number": 1, "commit": "m1", "outcome": "would_reject"}]
+    record.reported_merges = [{"pull_request": 1, "commit": "m1", "outcome": "would_reject"}]
+    return record
+
+
 def create_recovered_record() -> Record:
     """A recovery starts an epoch at 71 s, while a check runs. Cursors then jump by 1,000."""
     record = create_record()

@@ -12,6 +12,7 @@ from audit.tests.example_record import (
     create_recovered_record,
     create_request,
     create_restored_record,
+    create_shadow_record,
 )
 from audit.tests.mutations import (
     Mutation,
@@ -317,12 +318,21 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.SAME_EVENTS: [lambda record: record.restore["deliveries"]["stream"][1]["event"].update(change="other")],
     Promise.PASSING_BUILD: [edit_event(90, type="change_landed", mainline_index=1), edit_event(73, build="b1")],
 }
+SHADOW_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.SHADOW_REPORT: [
+        lambda record: record.reported_merges[0].update(outcome="would_land"),
+        lambda record: record.reported_merges.append(record.reported_merges[0]),
+        lambda record: record.reported_merges.clear(),
+    ],
+    Promise.SHADOW_READ_ONLY: [lambda record: record.host_writes.append("refs/mergeq/changes/pin")],
+}
 MUTATIONS_BY_FACTORY = {
     create_record: MUTATIONS,
     create_connected_record: CONNECTED_RECORD_MUTATIONS,
     create_jobs_record: JOBS_RECORD_MUTATIONS,
     create_recovered_record: RECOVERED_RECORD_MUTATIONS,
     create_restored_record: RESTORED_RECORD_MUTATIONS,
+    create_shadow_record: SHADOW_RECORD_MUTATIONS,
 }
 
 
