@@ -56,6 +56,8 @@ MODULES = [
     verdicts,
     writes,
 ]
+# In shadow mode the host merges, so mergeq pushes nothing, and it cancels changes to follow the host's order.
+LIVE_MODE_CHECKS = [*repository.CHECKS, executions.check_caches, writes.check_cancellations]
 
 
 @dataclass
@@ -68,6 +70,8 @@ def check_record(record: Record) -> dict[Promise, Result]:
     history = History(record)
     results = {promise: Result() for promise in Promise}
     for check in (check for module in MODULES for check in module.CHECKS):
+        if record.merges and check in LIVE_MODE_CHECKS:
+            continue
         for promise, is_satisfied, evidence in check(history):
             results[promise].case_count += 1
             if not is_satisfied:
