@@ -3,6 +3,7 @@
 import argparse
 import gc
 import shutil
+import subprocess
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
@@ -77,6 +78,8 @@ def main(command_line: list[str]) -> Outcome:
     print("", *(f"{outcome.name:8} {name}" for name, outcome in outcomes.items()), sep="\n")
     outcome = Outcome.FAILED if Outcome.FAILED in outcomes.values() else max(outcomes.values())
     if outcome == Outcome.PASSED and not arguments.keep:
+        # The overlays of the workers' caches leave directories without any permission.
+        subprocess.run(["chmod", "-R", "u+rwX", output_directory], check=True)
         shutil.rmtree(output_directory)
     return outcome
 
