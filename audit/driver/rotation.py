@@ -13,6 +13,9 @@ from audit.driver.jobs import start_extra_worker
 from audit.driver.upgrade import record_stage
 from audit.driver.worker_faults import record_outage
 
+# Each submitter sends at least two changes in this time.
+MIN_STAGE_S = 3
+
 
 def apply_rotation_step(context: Context, random: Random, step: str) -> None:
     """A fault follows the first restart, while the coordinators are one step apart."""
@@ -31,7 +34,9 @@ def apply_rotation_step(context: Context, random: Random, step: str) -> None:
         wait_for_coordinators(context)
         if index == 0:
             random.choice(LEADER_FAULTS)(context, random)
-        record_stage(context, name, time.time())
+        start = time.time()
+        time.sleep(MIN_STAGE_S)
+        record_stage(context, name, start)
     for name in WORKERS if step == "switch" else []:
         with record_outage(context, name):
             restart_with_new_file(name)
