@@ -67,3 +67,19 @@ is built again. It then fails on the usual evidence, or lands.
 The state machine does not fail a change while such a hold keeps an earlier change on the failed target out of its builds. It holds that
 change too, as `prerequisite_held`, and releases it behind the earlier one.
 An urgent change is never held, and a suspect is held for blocking at most three times.
+
+## What the hold of a failing change costs
+
+A change that is held as `prerequisite_held` may itself be a prerequisite, so later failing changes wait for it too. On an overloaded queue
+that chain sustains itself. The rule raised p99 by 0.8% on `mixed`, 0.6% on `low-budget` and 3.4% on `intermittent`, and the p95 time to fail
+on `root-edits` to 171 minutes. These variants ran on seeds from 8,001. Each cell has the change in p99, and the p95 time to fail in minutes.
+
+| Variant | `bot-waves`, 30 seeds | `root-edits`, 18 | `intermittent`, 80 | `mixed`, 120 |
+| --- | --- | --- | --- | --- |
+| As released | 102 | 155 | 173 | 69 |
+| Hold blocking suspects from age 6 instead of 3.7 | +1.0% (0.4), 67 | +0.3% (0.9), 84 | | +1.0% (0.6), 67 |
+| Hold them from 1.5 times the median latency | +2.3% (1.1), 97 | +0.3% (0.9), 84 | | |
+| Wait only for suspects, which can fail a change whose prerequisite then lands | 0.0% (0.3), 86 | | +0.4% (1.6), 134 | |
+| End a chain once the suspects that started it have failed | 0.0% (0.3), 81 | | +0.7% (1.3), 148 | |
+
+None lowers p99, so none was kept. The last one is sound and shortens failures by 15 to 20%, but needs each change's suspects in the replicated state.
