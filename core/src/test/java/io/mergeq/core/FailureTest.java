@@ -2,9 +2,14 @@ package io.mergeq.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.command.AttributionCommand;
+import io.mergeq.core.command.Command;
+import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
@@ -20,6 +25,28 @@ class FailureTest {
     void submitConflictingChanges() {
         queue.submitChange("a", "x");
         queue.submitChange("b", "x", "y");
+    }
+
+    @Test
+    void keepsTheCheckOfADeferredFailureWhileManyOtherChecksPass() {
+        queue.submitChange("defective", "t");
+        queue.finishBuild(queue.fundPath("defective"), BuildResult.FAILED, "t");
+        queue.finishBuild(queue.fundPath("defective"), BuildResult.FAILED, "t");
+        queue.failChange("defective");
+        BuildSpec check = queue.fundCheck("defective", "t");
+        queue.finishBuild(check, BuildResult.PASSED);
+        Command command = new AttributionCommand.FundConfirmation(new ChangeId("defective"), check.session(), null);
+        BuildSpec confirmation =
+                ((QueueEvent.BuildFunded) queue.applyCommand(command).get(0)).build();
+        for (int index = 0; index < 100; index++) {
+            queue.finishBuild(queue.fundCheck("defective", "other" + index), BuildResult.PASSED);
+        }
+        assertThat(queue.findVerdict("defective")).isNull();
+        assertThat(queue.getView().getAttribution().getPassedChecks()).hasSize(64);
+
+        queue.finishBuild(confirmation, BuildResult.FAILED, "t");
+
+        assertThat(queue.findFailureReason("defective")).isEqualTo(FailureReason.BUILD_FAILED);
     }
 
     @Test

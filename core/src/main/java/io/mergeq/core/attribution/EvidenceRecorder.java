@@ -6,9 +6,11 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import io.mergeq.core.queue.VerdictManager;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Records the results and direct pushes that {@link FailureConfirmation} and the leader read. It takes no action itself. */
@@ -16,6 +18,9 @@ import java.util.List;
 public final class EvidenceRecorder implements Attributor {
     /** The limit on the passed checks and on the failed ones. A failure whose check has been dropped gets another. */
     private static final int MAX_FINISHED_CHECKS = 64;
+
+    /** The most passed checks that are kept although newer ones are dropped. */
+    private static final int MAX_RESERVED_CHECKS = 32;
 
     private static final int MAX_DIRECT_PUSHES = 16;
 
@@ -35,7 +40,7 @@ public final class EvidenceRecorder implements Attributor {
         if (build.getRecord().result() == BuildResult.PASSED) {
             recordPass(build);
             if (check != null) {
-                appendBounded(attribution.passedChecks, check);
+                recordPassedCheck(check);
                 attribution.failedChecks.removeIf(failure -> failure.isSupersededBy(check));
             }
         } else if (check != null
@@ -104,14 +109,33 @@ public final class EvidenceRecorder implements Attributor {
                 TargetSet.of(namedTargets).toList(),
                 build.getSpec().mainlineCommit());
         if (attribution.passedChecks.stream().noneMatch(failure::isSupersededBy)) {
-            appendBounded(attribution.failedChecks, failure);
+            attribution.failedChecks.addLast(failure);
+            if (attribution.failedChecks.size() > MAX_FINISHED_CHECKS) {
+                attribution.failedChecks.removeFirst();
+            }
         }
     }
 
-    private static <T> void appendBounded(Deque<T> checks, T check) {
-        checks.addLast(check);
-        if (checks.size() > MAX_FINISHED_CHECKS) {
-            checks.removeFirst();
+    /** Beyond the limit, drops the oldest check that is not the first to cover a deferred failure, whose confirming build may be long. */
+    private void recordPassedCheck(AttributionCheck check) {
+        attribution.passedChecks.addLast(check);
+        if (attribution.passedChecks.size() <= MAX_FINISHED_CHECKS) {
+            return;
+        }
+        List<BuildFailure> uncoveredFailures = new ArrayList<>();
+        for (PendingChange change : state.graph.getChanges()) {
+            if (change.isFailureDeferred()) {
+                uncoveredFailures.addAll(BuildFailure.listFailures(change));
+            }
+        }
+        Iterator<AttributionCheck> checks = attribution.passedChecks.iterator();
+        for (int keptCount = 0; ; keptCount++) {
+            AttributionCheck candidate = checks.next();
+            if (keptCount == MAX_RESERVED_CHECKS
+                    || !uncoveredFailures.removeIf(failure -> failure.isCoveredBy(candidate))) {
+                checks.remove();
+                return;
+            }
         }
     }
 }
