@@ -89,13 +89,15 @@ class SandboxIT {
         if (switchesAccount) {
             switchToOrdinaryAccount();
         }
-        String accessCommand = "(script=$PWD/access.sh; cd '%s' && sh \"$script\" '%s'".formatted(results, directory);
+        // Only a finished run replaces a result, because a cancellation or the shutdown can interrupt a later run.
+        String accessCommand = "(script=$PWD/access.sh; cd '%s'; file=$(mktemp -p .); sh \"$script\" '%s' >$file; mv $file"
+                .formatted(results, directory);
         try {
             ClusterReport report = startCluster(
                     "--sandbox=" + sandbox,
                     "--sandbox-write=" + results,
-                    "--build-command=" + accessCommand + " >build)",
-                    "--target-command=" + accessCommand + " >target)");
+                    "--build-command=" + accessCommand + " build)",
+                    "--target-command=" + accessCommand + " target)");
             Files.write(
                     results.resolve("pids"),
                     report.nodes().stream()
