@@ -90,8 +90,9 @@ class SandboxIT {
             switchToOrdinaryAccount();
         }
         // Only a finished run replaces a result, because a cancellation or the shutdown can interrupt a later run.
-        String accessCommand = "(script=$PWD/access.sh; cd '%s'; file=$(mktemp -p .); sh \"$script\" '%s' >$file; mv $file"
-                .formatted(results, directory);
+        String accessCommand =
+                "(script=$PWD/access.sh; cd '%s'; file=$(mktemp -p .); sh \"$script\" '%s' >$file; mv $file"
+                        .formatted(results, directory);
         try {
             ClusterReport report = startCluster(
                     "--sandbox=" + sandbox,

@@ -1,6 +1,7 @@
 package io.mergeq.codehost.github;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.mergeq.codehost.Json;
 import io.mergeq.codehost.JsonClient;
 import io.mergeq.codehost.SetupChange;
@@ -94,8 +95,9 @@ record GitHubSetup(CodeHostConfig config, LandingConfig landing, GitHubApi api, 
                         Stream.of("creation", "update", "deletion")
                                 .map(type -> Map.of("type", type))
                                 .toList()));
-        SetupChange change =
-                SetupChange.forCreation("the ruleset for branch " + branch, "/rulesets/" + ruleset.path("id"));
+        SetupChange change = SetupChange.forCreation(
+                        "the ruleset for branch " + branch, "/rulesets/" + ruleset.path("id"))
+                .withExpectedFields(((ObjectNode) ruleset).retain("rules", "conditions"));
         // The queue creates the fence later. Changes are undone in reverse order.
         return branch.equals(LandingConfig.FENCE_BRANCH)
                 ? List.of(

@@ -43,7 +43,11 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PushBise
             try {
                 repository.validateJobs(result.commits().get(0));
             } catch (ConfigException e) {
-                rejectChange(firstId, tip, FailureReason.INVALID_JOB_FILE, String.valueOf(e.getMessage()));
+                // A replica of release 0.3 cannot decode the newer reason.
+                FailureReason reason = readRulesVersion() >= RulesVersion.V3
+                        ? FailureReason.INVALID_JOB_FILE
+                        : FailureReason.PUSH_REJECTED;
+                rejectChange(firstId, tip, reason, String.valueOf(e.getMessage()));
                 return List.of();
             }
         }

@@ -9,6 +9,7 @@ import io.mergeq.git.GitException;
 import io.mergeq.git.GitTask;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.IntentOutcome;
+import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.submission.AcceptedBranch;
@@ -64,8 +65,11 @@ public final class ShadowLandingRepository extends GitLandingRepository {
 
     /** A merge may consist of several commits, any of which can edit the file. */
     @Override
-    public int countCommitsBeforeJobEdit(String tip, List<String> commits) {
-        return 0;
+    public int countCommitsBeforeJobEdit(String tip, List<String> commits) throws GitException {
+        String editedPaths = mirror.getGit()
+                .runCommand("diff-tree", "--name-only", "-r", tip, commits.get(0), "--", JobFile.PATH)
+                .output();
+        return editedPaths.isEmpty() ? 1 : 0;
     }
 
     @Override

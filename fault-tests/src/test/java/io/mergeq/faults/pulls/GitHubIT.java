@@ -58,14 +58,16 @@ class GitHubIT extends AbstractCodeHostIT {
     @Order(30)
     void disconnectDeletesWhatConnectCreatedAndNamesTheWebhook() {
         deployment.runMergeq(List.of("cluster", "down"));
+        server.extendRuleset("main", "non_fast_forward");
 
         assertThatThrownBy(deployment::disconnectHost)
                 .hasMessageContaining("exited with status 1")
                 .hasMessageFindingMatch("MISSING +the App no longer sends webhooks")
+                .hasMessageFindingMatch("MISSING +the ruleset for branch main is deleted")
                 .hasMessageFindingMatch("CONFIGURED +branch mergeq/fence is deleted")
                 .hasMessageNotContaining("UNKNOWN");
         assertThatThrownBy(() -> deployment.connectHost("--check"))
                 .hasMessageFindingMatch("MISSING +the label mergeq exists")
-                .hasMessageFindingMatch("MISSING +a ruleset restricts updates of branch main");
+                .hasMessageFindingMatch("MISSING +a ruleset restricts updates of branch mergeq/fence");
     }
 }

@@ -3,6 +3,7 @@ package io.mergeq.faults.pulls.github;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.javalin.Javalin;
 import io.javalin.http.HttpResponseException;
@@ -176,6 +177,18 @@ public final class GitHubServer implements TestHost {
                 RepositoryModel.CI_APP_ID,
                 Json.MAPPER.valueToTree(
                         Map.of("name", name, "head_sha", commit, "conclusion", passed ? "success" : "failure"))));
+    }
+
+    /** Adds a rule without parameters to the newest ruleset for {@code branch}. */
+    public void extendRuleset(String branch, String ruleType) {
+        editModel(edited -> Lists.reverse(edited.rulesets).stream()
+                .filter(ruleset ->
+                        ruleset.at("/conditions/ref_name/include/0").asText().equals("refs/heads/" + branch))
+                .findFirst()
+                .orElseThrow()
+                .withArrayProperty("rules")
+                .addObject()
+                .put("type", ruleType));
     }
 
     @Override

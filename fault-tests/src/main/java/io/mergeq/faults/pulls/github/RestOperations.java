@@ -61,7 +61,8 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             case "repos/get" ->
                 Map.of("id", 1, "default_branch", "main", "permissions", Map.of("admin", isAdministrator));
             case "repos/get-branch-rules" -> model.listBranchRules(parameter.apply("branch"));
-            case "repos/create-repo-ruleset" -> Map.of("id", model.rulesets.indexOf(addElement(model.rulesets, body)));
+            case "repos/create-repo-ruleset" ->
+                Map.of("id", model.rulesets.indexOf(addElement(model.rulesets, body)), "rules", body.path("rules"));
             // The index is the id, so an empty ruleset takes the place of the deleted one.
             case "repos/delete-repo-ruleset" ->
                 model.rulesets.set(Integer.parseInt(parameter.apply("ruleset_id")), Json.MAPPER.createObjectNode());
@@ -81,10 +82,11 @@ record RestOperations(RepositoryModel model, String installationToken, boolean i
             case "issues/delete-label" ->
                 model.labels.removeIf(label -> label.path("name").asText().equals(parameter.apply("name")));
             case "repos/get-repo-ruleset" -> {
-                JsonNode actors = model.rulesets
-                        .get(Integer.parseInt(parameter.apply("ruleset_id")))
-                        .path("bypass_actors");
+                JsonNode ruleset = model.rulesets.get(Integer.parseInt(parameter.apply("ruleset_id")));
+                JsonNode actors = ruleset.path("bypass_actors");
                 yield Map.of(
+                        "rules",
+                        Json.streamElements(ruleset.path("rules")).toList(),
                         "current_user_can_bypass",
                         actors.findValuesAsText("actor_id").contains(Integer.toString(RepositoryModel.APP_ID))
                                 ? "always"
