@@ -92,7 +92,8 @@ public final class YamlSection {
         } catch (MarkedYAMLException e) {
             throw new ConfigException(
                     file + ":" + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
-        } catch (YAMLException e) {
+        } catch (YAMLException | NumberFormatException e) {
+            // The scanner parses an escape with eight digits as a signed integer.
             throw new ConfigException(file + ": invalid YAML: " + e.getMessage(), e);
         }
     }

@@ -61,8 +61,11 @@ final class RotateTokenCommand implements Callable<Integer> {
         try (FileChannel unused = directory.acquireLock()) {
             LocalCluster cluster = LocalCluster.load(directory);
             List<LocalNode> nodes = new ArrayList<>(cluster.listNodes(NodeRole.COORDINATOR));
-            PeerTokens tokens =
-                    applyStep(directory.loadCoordinatorCredentials().get(0).peerTokens());
+            Credentials credentials = directory.loadCoordinatorCredentials().get(0);
+            if (credentials.sharedWorkerTokenHash().isPresent()) {
+                throw new CommandException(ExitStatus.USAGE_ERROR, "credentials.worker_token_sha256 would stay valid; first replace the workers' shared token, as the upgrade steps describe");
+            }
+            PeerTokens tokens = applyStep(credentials.peerTokens());
             for (LocalNode node : nodes) {
                 node.coordinator()
                         .orElseThrow()

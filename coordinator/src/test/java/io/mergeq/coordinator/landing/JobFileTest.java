@@ -2,10 +2,13 @@ package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
+import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.JobFile;
+import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +63,44 @@ class JobFileTest {
 
         queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, JobFile.PATH + ":4");
         queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, expectedText);
+    }
+
+    @Test
+    void failsChangeWhoseFileHasAnEscapeOutOfRange() throws IOException {
+        submitJobs(JOBS + "  - {name: lint, command: \"\\UFFFFFFFF\"}\n");
+        queue.runBuilds("edit");
+        queue.runLander();
+
+        queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, "invalid YAML");
+    }
+
+    @Test
+    void usesAReasonOfTheOlderReleaseDuringAnUpgrade(@TempDir Path directory) throws IOException {
+        LandingFixture upgrading = new LandingFixture(directory, RulesVersion.V2);
+        upgrading.submitChange(
+                upgrading.remote.createBranch("edit", Map.of(JobFile.PATH, JOBS + "  - {name: lint}\n")),
+                ChangeSpec.ALL_TARGETS,
+                null);
+        upgrading.runBuilds("edit");
+        upgrading.runLander();
+
+        upgrading.assertFailed("edit", FailureReason.PUSH_REJECTED, JobFile.PATH + ":4");
+    }
+
+    @Test
+    void shadowModeValidatesTheFileOnlyInAMergeThatEditsIt() throws IOException {
+        Mirror mirror = queue.openMirror();
+        String tip = mirror.fetchMainline();
+        String edit = queue.remote.pushToMainline(Map.of(JobFile.PATH, JOBS));
+        String unrelated = queue.remote.pushToMainline(Map.of("x/file", "1"));
+        mirror.fetchMainline();
+        LandingRepository repository = new ShadowLandingRepository(
+                mirror, new MainlineInspector(mirror, queue.createAnalyzer(mirror)), () -> tip);
+
+        assertThat(repository.countCommitsBeforeJobEdit(tip, List.of(unrelated)))
+                .isZero();
+        assertThat(repository.countCommitsBeforeJobEdit(edit, List.of(unrelated)))
+                .isOne();
     }
 
     @Test

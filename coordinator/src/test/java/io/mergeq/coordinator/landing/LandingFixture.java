@@ -6,6 +6,7 @@ import io.mergeq.config.Labels;
 import io.mergeq.config.RepositoryConfig;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
+import io.mergeq.core.RulesVersion;
 import io.mergeq.core.Transition;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.command.MainlineCommand;
@@ -67,7 +68,7 @@ final class LandingFixture implements LandingQueue {
 
     final TestRemote remote;
     final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    final QueueStateMachine machine = new QueueStateMachine(history);
+    final QueueStateMachine machine;
 
     /** These two apply from the next start of a leader. */
     LandingOptions options = LandingOptions.DEFAULT;
@@ -86,6 +87,11 @@ final class LandingFixture implements LandingQueue {
     private Runnable actionBeforeNextCommand = () -> {};
 
     LandingFixture(Path directory) throws IOException {
+        this(directory, RulesVersion.LATEST);
+    }
+
+    LandingFixture(Path directory, int rulesVersion) throws IOException {
+        machine = new QueueStateMachine(history, rulesVersion);
         this.directory = directory;
         remote = new TestRemote(directory);
         remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, TARGETS));
