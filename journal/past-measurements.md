@@ -505,3 +505,104 @@ virtual machine to itself.
 
 The audit's journal lists every run, including those that failed on earlier commits, and what
 no run exercised.
+
+## Details that the manual omits (release 0.4)
+
+These are minutes of simulated time with the default policy, so they do not depend on hardware. Each is the geometric mean over seeds from
+5,001, on which no parameter was fitted. `peak` is 1,200 changes an hour with a budget of 800, and `mixed` is an ordinary day with every
+cause of failure at once; Simulation describes the profiles. The workloads came from the reference generator with
+which the goals were set, and an independent checker accepted ten event logs of each profile. `mergeq simulate PROFILE --seeds 5001-5224`
+draws other samples of the same profiles, so its figures differ slightly. The change in p99 is paired by seed, with its standard error.
+Release 0.3 ran 25 seeds of `late-outage`. These runs predate the hold of a change whose prerequisite is held.
+
+On four seeds of `peak` and `layered`, 83% and 80% of the changes that failed for a conflict named the other change or listed it as a
+candidate, and none named a wrong one. On an idle queue, 34 to 39% of the changes whose defect fails half of the builds land.
+A replay of one seed of `mixed` on a local cluster at 120 times its speed had a p99 of 56.9, against 55.5 in the simulator. These three
+results predate the last fit of the parameters.
+
+The table uses no hints. Hints on half of the defects, a tenth of them wrong, change p99 on 100 seeds of `mixed`
+by -0.5% (1.5). Hints that are all wrong change it by +0.3% (1.0).
+
+Constructing a planner and planning its first round for 3,000 changes takes **66 ms** in release 0.3, in one run on a busy machine
+(`benchmarks/run jmh ColdRound`). The goal was a third of the 41 ms that release 0.2 takes on an idle one.
+
+`benchmarks/run cluster-load --rate 100 --workers 4 --warmup 40 --duration 15 --seed 231` (also 232 and 233) keeps about 4,500 changes pending, with all nodes on 8 cores.
+`--rate 240 --workers 8 --warmup 45` keeps about 7,800 pending, on 16 cores. The two versions ran alternately, beside other benchmarks. The roofline of a commit is one sync and three round trips, 0.4 ms.
+
+| Measure | Rate | Goal | Result | Release 0.2 |
+| --- | --- | --- | --- | --- |
+| Acknowledgement of a submission, p99 | 100 | 20 ms | **78, 126, 107 ms** | **37, 36, 34 ms** |
+| | 240 | 20 ms | **59, 38, 24 ms** | 14, 12, 13 ms |
+| Deciding build result until a client reads the landing, p99 | 100 | 50 ms | **102, 103, 101 ms** | 38, 38, 37 ms |
+| | 240 | 50 ms | **151, 76**, 26 ms | 18, 13, 29 ms |
+| The leader's cores | 100 | | 2.4, 2.2, 2.5 | 1.9, 1.9, 2.0 |
+| | 240 | | 3.4, 3.0, 3.0 | 2.3, 2.4, 2.4 |
+
+Counting the warm-up, some requests failed in three of the six runs, and in none of release 0.2. In the first minute, the JIT compilers take over half of the coordinators' CPU time.
+The leader uses 1.2 GiB at the lower rate.
+
+The runs at 240 a second give these elapsed times on the state threads. The goal is that at most 0.1% of the commands take over 2 ms, apart from cascades, which have more than 10 events.
+
+| Command | Count | Mean | Over 2 ms |
+| --- | --- | --- | --- |
+| Submit a change | 31,958 | 0.07 ms | 0.04% |
+| Cancel a change | 247 | 0.13 ms | **0.4%** |
+| Fund a build | 99,558 | 0.10 ms | **0.14%** |
+| Fund a check | 63 | 0.94 ms | None |
+| Preempt a build | 36,999 | 0.01 ms | 0.02% |
+| Finish a build or check | 100,029 | 0.02 ms | 0.02% |
+| Fail a change | 1,208 | 0.84 ms | **7.8%** |
+| Cascades | 422 | 3.7 ms | 41% |
+
+In `benchmarks/run cluster-saturation --warmup 35 --duration 20 --rates 600,800,1200 --seed 111`, the cluster sustained 800 submissions a
+second in two of three runs, with an acknowledgement p99 of 341, 42 and 30 ms (release 0.2). A cluster whose planner falls behind
+refuses new changes with `queue_full`. That does not yet keep its slots busy: builds start in bursts, between which
+none may run. These are `cluster-load --rate 1200 --warmup 35 --duration 20` on 24 cores, with seeds 231 to 233:
+
+| Measure | Result | Release 0.2 |
+| --- | --- | --- |
+| Builds started in 20 s | 16,101, 16,683, 24,056 | 15,976, 16,095, 16,017 |
+| Events a second | 2,795, 3,578, 3,294 | 2,566, 2,595, 2,398 |
+| Pending at the end | 19,962, 13,241, 14,398 | 19,839, 19,627, 20,056 |
+| Accepted submission, p99 | 321, 1,648, 1,675 ms | 114, 498, 723 ms |
+| Refusal, p50 | 14, 9, 113 ms | 6, 5, 6 ms, with the warm-up |
+| Refusal, p99 | 1,972, 1,357, 1,784 ms | 714, 646, 893 ms, with the warm-up |
+
+One run replayed 36,289 changes over TLS on separate virtual machines. Three coordinators
+and the client had 8 cores each, and 200 machines with one core ran five workers each. Round trips took 2 ms or more through software
+tunnels, and processor speeds can differ twofold.
+
+After 4 minutes the leader was killed for 30 s, and 100 workers lost power for good. After 7 minutes the coordinators were cut off from each
+other for 20 s. All six promises held. Submit-to-land latency was 49.9 minutes at p50 and 63.1 at p99, against 45.3 and 58.3 in the
+simulator, which has no faults. The goal is a difference of at most 20%.
+
+`benchmarks/run build-caches --baseline PROGRAM` compares builds with warm caches with those of release 0.3, whose builds shared one writable
+cache. On two slots, Maven builds of 4 s and Bazel builds of 7 s take as long. Make builds of 1.2 s with ccache have ratios of 1.06, 1.03
+and 0.99, against a goal of 1.2.
+
+In 10.6 minutes, the last run used 523 REST requests and 566 GraphQL points, with at most 6 pushes a minute and 12 git reads a second.
+The test server refused nothing.
+
+This builds 300 pull requests while landing is paused, queues 800 of `peak`, resumes, and labels 360 more at 1,200 an hour. It prints when to start the
+nodes and when to kill the leader. `--no-buildbot --queued 20` alone runs on one machine.
+
+These figures are **one run**, whose builds slept for 4.5 to 9.4 minutes instead of 12 to 25. It had 50,000 refs, mostly empty files, and no stacks. Gitea 1.25.5 with
+PostgreSQL and each worker had a virtual machine with 8 cores, and each coordinator one with 4. The followers were restarted, the leader was killed with 714 changes
+pending, and one worker's machine was lost. Of 1,460 pull requests, the 1,396 without an active defect landed and showed as merged.
+
+**Unmodified Gitea does not sustain this load.** After each push to the mainline, it creates a temporary repository for every open pull request, even with
+`DELAY_CHECK_FOR_INACTIVE_DAYS = 0`. Its load average reached 77. After 11 minutes its temporary directory was made read-only, which also disables its check for conflicts.
+Its `core.alternateRefsPrefixes` was also set during the run, and the coordinators were upgraded before the kill.
+
+| Measure | Goal | Whole run | From a minute after that |
+| --- | --- | --- | --- |
+| Label to land, p99, against the simulator's 25.5 minutes (24.5 to 27.8 on nine seeds of flakes) | Within 10% | 26.6 minutes | |
+| API requests per landed pull request | 30 | 26, and 18 of git | |
+| API requests an hour while idle | 2,000 | 1,370, and 290 of git | |
+| API requests in the two minutes after the kill | | 2,068 | |
+| Label to queued, p50 and p99 | 3 s | 1.9 and **8.3 s** | 1.0 and **3.5 s** |
+| Passed build to shown as merged, p99 | 10 s | **40 s** while Gitea was saturated | **14.5 s** |
+| Funding to the command in a slot that was used before, p50 and p99 | 3 s | 1.5 and **8.0 s** | 1.8 and **8.7 s** |
+| 300 changes from ready to the mainline | 5 s | **10.7 s** | |
+
+The 300 showed as merged after 33 s. An idle Gitea needs 7.9 s for the 1,200 reads of their check before landing, sent by `curl`.
