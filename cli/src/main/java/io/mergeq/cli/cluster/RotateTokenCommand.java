@@ -63,7 +63,9 @@ final class RotateTokenCommand implements Callable<Integer> {
             List<LocalNode> nodes = new ArrayList<>(cluster.listNodes(NodeRole.COORDINATOR));
             Credentials credentials = directory.loadCoordinatorCredentials().get(0);
             if (credentials.sharedWorkerTokenHash().isPresent()) {
-                throw new CommandException(ExitStatus.USAGE_ERROR, "credentials.worker_token_sha256 would stay valid; first replace the workers' shared token, as the upgrade steps describe");
+                throw new CommandException(
+                        ExitStatus.USAGE_ERROR,
+                        "credentials.worker_token_sha256 would stay valid; first replace the workers' shared token, as the upgrade steps describe");
             }
             PeerTokens tokens = applyStep(credentials.peerTokens());
             for (LocalNode node : nodes) {

@@ -77,7 +77,7 @@ final class LandingFixture implements LandingQueue {
 
     boolean hasOldWorker;
     private final Path directory;
-    private final FailureAttribution attribution = new FailureAttribution(machine.getView());
+    private final FailureAttribution attribution;
     private long nowMs;
 
     private final Mirror workerMirror;
@@ -92,6 +92,7 @@ final class LandingFixture implements LandingQueue {
 
     LandingFixture(Path directory, int rulesVersion) throws IOException {
         machine = new QueueStateMachine(history, rulesVersion);
+        attribution = new FailureAttribution(machine.getView());
         this.directory = directory;
         remote = new TestRemote(directory);
         remote.pushToMainline(Map.of(TargetAnalyzer.TARGETS_FILE, TARGETS));
