@@ -85,4 +85,4 @@ on `root-edits` to 171 minutes. These variants ran on seeds from 8,001. Each cel
 None lowers p99, so none was kept. The last one is sound and shortens failures by 15 to 20%, but needs each change's suspects in the replicated state.
 
 On those seeds of `intermittent`, no hold of probable intermittent defects gave +5.7% (3.1), and holds from age 1.3 gave -1.3% (2.0). Holds from age 3
-gave -0.3% (2.3) and halved the time to fail. That looks better than today's 2.06, but it was not compared on the other profiles.
+gave -0.3% (2.3) and halved the time to fail. That looks better than today's 2.06, and tied on 108 seeds of `mixed` (+0.4%, 0.8). It was not applied, because it was not compared on the other profiles.
