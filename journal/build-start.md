@@ -29,3 +29,27 @@ changes were measured only together. With 400 dependencies, three alternating ru
 2.4 to 2.6 and 2.4 to 2.5 s after.
 
 With 67 slots on 8 cores, p50 was 1.5 s but p99 8 s. That was not profiled. The guess is that a refund starts dozens of builds on one worker, and each scans 100,000 files.
+
+## Bursts
+
+`build-start --slots 32 --dependencies 14` reproduces it on 8 cores, with the files on tmpfs. The guess was half right. The cores were 39% idle, because each build fetched
+alone behind the mirror's lock. The thread that gets the lock now fetches for all that wait, so a burst takes two fetches. Three alternating runs, beside other work:
+
+| | p50 (s) | Slowest (s) | Bytes per build |
+| --- | --- | --- | --- |
+| One fetch per build | 5.9, 5.4, 5.0 | 9.7, 8.8, 8.2 | 40,000 to 44,000 |
+| Shared fetches | 4.9, 3.5, 4.2 | 6.3, 4.4, 4.8 | 15,000 to 16,000 |
+
+The rest is CPU time, about 1.1 s per build: `git checkout` 0.36, the `find` for modified files 0.30, `git clean` 0.09, other git commands 0.13 and the watchdog's start 0.1. The watchdog's scans of
+`/proc` at the end of a build add 0.25. One `lstat` of each file takes 0.23 s and rewriting the index 0.1 s, so the floor for 32 builds on 8 cores is about 1.3 s. The goal of 3 s holds up to about two builds per core.
+
+| Option | Assessment |
+| --- | --- |
+| `git read-tree -m -u` instead of `checkout` | Slower: 0.5 s of CPU time |
+| `core.preloadIndex=false`, `index.threads=1` | The same CPU time |
+| `-Xint` for the watchdog | 0.39 s of CPU time instead of 0.36 |
+| Pass the result of `find` to git as a file system monitor | Not built. It saves one pass of 0.23 s, and a missed path would leave a wrong file in the next build |
+| Clean when the previous build ends | Not built. A refunded slot gets its next build within 0.1 s |
+
+A warm build of 15 new changes exchanges 16 to 53 kB without tags, 16 to 44 kB with 5,000, 16 to 63 kB with 45,000 more refs, and 16 to 43 kB with 25,000 of each. A worker's first build
+lists and fetches all tags: 4.0, 5.9, 5.9 and 13.4 MB. The benchmark's tags all point to one commit.
