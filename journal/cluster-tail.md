@@ -9,7 +9,7 @@ of seed 231 unless it says otherwise. The same code gave a p99 of 30 and of 56 m
 The tail is mostly the wait for a core. The threads on a request's path waited 1.3 to 2.7 times as long as they ran, and safepoints took up to 31 ms.
 
 ## Failed requests
-I expected the overload limit to have refused them. That happened only in a run that was short of CPU throughout. Otherwise they were timeouts, and all
+I expected the overload limit to have refused them. That happened only in a run that was short of CPU throughout. The first failure of every run was a timeout
 among the first 800 submissions. Thread dumps showed no lock, only requests that waited for their commit.
 
 On an idle queue with 8,000 slots, the planner now funds four builds per change, where release 0.2 funded 1.7. A round was one log entry. A cold state thread
@@ -24,7 +24,8 @@ applied it slowly, the next round was larger for that, and the largest had 3,334
 | Release 0.2 | 0 | 0.13 |
 
 Parts of 64 also had no failure, in three longer runs. Each part costs a commit, so they would cap funding at about 1,300 builds a second when a commit takes 50 ms.
-The first seconds remain much slower than in 0.2, which starts half as many builds in them.
+The first seconds remain much slower than in 0.2, which starts half as many builds in them. A later run of 60 s with parts of 256 still had 29 failures in its warm-up,
+so this is a mitigation. Smaller parts while the state thread is slow are the next option.
 
 ## JVM options
 `cluster-load --rate 100 --workers 4 --warmup 40 --duration 15`. CPU seconds are those of all three coordinators until shortly before the end.
@@ -72,6 +73,21 @@ The collector took 1.1 cores, against 0.4 in release 0.2. The limit of 1,280 MiB
 
 At 600 a second, builds still start in bursts: 8,577 in 15 s, nearly all within 4 s. Release 0.2 started none in that time. One round fills the whole budget, and those builds end together. The planner's
 thread then waits three times as long as it runs, and has thousands of results to apply before its next round. Refusals keep the HTTP threads busy with 0.9 cores meanwhile.
+
+## Result
+`cluster-load --rate 100`, seeds 231 to 233, alternately. The refund is the slowest of 12 trials of `cluster-refund --one-target`.
+
+| | Now | Release 0.3 | Release 0.2 |
+| --- | --- | --- | --- |
+| Acknowledgement p99 (ms) | 26.0, 30.3, 19.7 | 48.8, 33.0, 20.8 | 22.7, 19.5, 16.6 |
+| Result to landed p99 (ms) | 32, 31, 28 | 56, 52, 27 | 21, 20, 19 |
+| Refund (ms) | 126, 147, 118 | | 84, 87, 104 |
+
+The ratio to release 0.2 fell from about 3 to between 1.1 and 1.6. Part of that is the machine: one pair before any change gave 30 against 26 ms.
+At 240 a second, one run of the final code had a p99 of 228 ms, so the 117 ms above may need the smaller parts, or may be noise.
+
+With 1,000 pages and 1,000 waiting clients, a submission's p99 rose by a factor of 2.2 and 1.4, against 6.1 and 3.8 before these changes. The p99 without readers varied
+from 19 to 63 ms in those runs, so the factors prove little. With 4,000 of each, 8 cores are saturated: the compilers took 1.6, the collector 1.1 and the HTTP threads over 2.
 
 ## What was profiled and left
 | Suspect | Finding |
