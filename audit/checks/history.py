@@ -113,6 +113,16 @@ class History:
         """Returns the ids of the build's jobs, or its own id if it has none."""
         return self._job_slots.get(build, [build])
 
+    def list_deciding_slots(self, build: str) -> list[str]:
+        """Omits a job's run that was lost or cancelled if the job ran again."""
+        slots = self.list_slots(build)
+        latest_slots = {self.slot_funded[slot].get("job"): slot for slot in slots}.values()
+        return [
+            slot
+            for slot in slots
+            if slot in latest_slots or self.slot_finished[slot]["result"] not in ("lost", "cancelled")
+        ]
+
     def _find_placeholder(self, start_s: float) -> tuple[Json, Json]:
         """Returns the events that open and close the first session PLACEHOLDER_SESSION after start_s."""
         events = (

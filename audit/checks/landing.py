@@ -54,7 +54,7 @@ def check_worker_trees(history: History) -> Cases:
     mainline: list[str] = []
     for event in history.select_events("change_landed"):
         yield Promise.LINEAR, event["mainline_index"] == len(mainline), event
-        for slot in history.list_slots(event.get("build", "")):
+        for slot in history.list_deciding_slots(event.get("build", "")):
             yield from check_worker_tree(history, event, history.run_by_build.get(slot), mainline)
         mainline.append(event["change"])
 

@@ -62,7 +62,7 @@ def check_commits(history: History) -> Cases:
         yield Promise.TARGETS, changed_targets <= set(targets) or "*" in targets, (change, changed_targets, targets)
         if change in history.reconciled_changes:
             continue
-        for slot in history.list_slots(history.landed[change].get("build", "")):
+        for slot in history.list_deciding_slots(history.landed[change].get("build", "")):
             execution = executions.get(slot, {"files": [], "exit_status": None})
             difference = select_files(execution["files"], targets) ^ select_files(commit["files"], targets)
             evidence = f"{change}: exit status {execution['exit_status']}, differing files {difference}"

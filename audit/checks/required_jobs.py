@@ -21,7 +21,7 @@ def check_landed_jobs(history: History) -> Cases:
     job_names = {execution["build"]: execution["job"] for execution in history.record.executions}
     for parent, commit in pairwise(history.record.mainline):
         if (change := commit["change"]) in history.landed:
-            slots = history.list_slots(history.landed[change].get("build", ""))
+            slots = history.list_deciding_slots(history.landed[change].get("build", ""))
             workers = {job_names.get(slot): history.slot_funded[slot].get("worker") for slot in slots}
             for job in select_applicable_jobs(parent["jobs"], history.accepted[change]["targets"]):
                 labels = history.record.worker_labels.get(workers.get(job["name"]) or "")

@@ -166,7 +166,10 @@ def create_connected_record() -> Record:
 
 
 def create_jobs_record() -> Record:
-    """Builds b1 and b2 consist of the job arm, which runs as r1 and r2. Another job of b2 is cancelled."""
+    """Builds b1 and b2 consist of the job arm, which runs as r1 and r2. The earlier run r0 is lost.
+
+    Another job of b2 is cancelled.
+    """
     record = create_record()
     record.worker_labels = {"w": ["arm"]}
     record.expected_problems = [{"kind": "job_without_worker", "is_reported": True}]
@@ -184,7 +187,10 @@ def create_jobs_record() -> Record:
             event_type = "job_started" if event["type"] == "build_funded" else "job_finished"
             events.append({**event, "type": event_type, "run": runs[event["build"]], "job": "arm"})
     job = {"run": "r3", "job": "lint", "build": "b2", "worker": "u"}
+    lost_job = {"run": "r0", "job": "arm", "build": "b1", "worker": "u"}
     events += [
+        create_event(9, "job_started", **lost_job),
+        create_event(9.5, "job_finished", result="lost", **lost_job),
         create_event(25, "job_started", **job),
         create_event(30, "job_cancel_requested", **job),
         create_event(30.5, "job_finished", result="cancelled", **job),

@@ -258,7 +258,7 @@ JOBS_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.LEDGER_BUDGET: [insert_event(26, "job_started", run="r4", job="third", build="b2")],
     Promise.NO_LEAK: [edit_event(30.5, type="unknown")],
     Promise.TESTED_FILES: [insert_event(15, "job_started", run="r4", job="third", build="b1")],
-    Promise.WORKER_TREE: [edit_activity("build_stopped", result="failed")],
+    Promise.WORKER_TREE: [edit_activity("build_stopped", result="failed"), edit_event(9.5, result="failed")],
     Promise.DRAIN: [edit_event(25, worker="w")],
     Promise.QUARANTINE: [insert_event(24.5, "worker_quarantined", worker="u/lint")],
 }
