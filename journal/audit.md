@@ -370,3 +370,86 @@ The planted bugs' edits each still match once, but were not run. Neither was mos
 | `ci-jobs` | A CI system delays, drops, repeats and kills jobs, and workers use revoked tokens |
 | `pull-requests` | Valid, unapproved and withdrawn pull requests on Gitea, which must be on `PATH` |
 | `limits` | Requests reach and exceed the size limits, and the queue is often full |
+
+## Audit of release 0.4
+
+A sixth model, which wrote none of mergeq, added five scenarios and 10 properties. Each property has a mutation in `audit/tests`.
+
+### Design
+
+| Promise | Check | Rejected or omitted |
+| --- | --- | --- |
+| A build sees nothing that unlanded code wrote | Each build lists the files that earlier builds left in `$HOME`, and adds its own. Each writer must have passed, on files that were on the mainline or among the reader's dependencies | Comparing change ids, which an alias of a branch or a restore breaks |
+| Required jobs | The expected jobs come from the file in the landed commit's parent. The command records its job from an argument that only that file passes. For the budget, leases and starts, a job's run counts as a build | Taking the jobs from `jobs_required`, which is the queue's own record |
+| A faulty link, then a death | Both survivors get a new submission every 0.25 s, concurrently | The ordinary clients, which wait 4 s for the dead coordinator |
+| Held suspects and prerequisites | Groups of a slow, failing change, one that needs it, and fast valid ones. The suspect must return within 2 s of its former dependencies' verdicts | Urgency in that scenario, because an urgent change may pass its prerequisite |
+| Only reviewed content lands | Approved children whose parent is rejected, rewritten or bypassed, and open dependencies. The load now lasts until every kind has occurred: the first run drew no defect | |
+| Revoked sessions | Signed-out sessions are presented to every coordinator for the rest of the run, across erased disks | |
+| Shadow mode | The token can write, so a write would show. Each defect is alone on its target until its fix, so every merge has one correct outcome | A read-only token, with which the check is empty |
+| Rotation | The documented steps for several machines, with a leader fault while the coordinators are one step apart | |
+
+### Findings
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| In `upgrade-from-0.2`, 178 changes were pending 180 s after the load. One change that the hook declined stayed in the batches for 256 s and 27 pushes, because each direct push restarted the bisection. The five cores were saturated | System | `e471bd9c` remembers the members. The same seed then passed, but on seven cores |
+| With 1,000 workers, a defective change failed four builds in a row before its verdict. 85 checks passed during one of them, and the queue kept only the latest 64, so the check of its target was gone each time. The load tool's instant builds caused most of those checks | System | `e2eebb9c` keeps the checks that deferred failures need, up to 32. A unit test covers it; the large run was not repeated |
+| A read that was in flight while its coordinator stopped on SIGTERM got status 500, with the body of a 503. `ProtocolErrorHandler` sets 503, so another thread probably overwrote it | System | Open |
+| A check that was funded under rules version 1 has no `targets`, and the checker raised `KeyError` | Checker | It counts as a check of all targets |
+| Two sessions were created without a quorum | The new client: that request does not use the queue | It is exempt from P4 |
+| Two suspects returned 6 and 17 s late. Each waited for a conflicting suspect that was already held | The new check | Such a change counts as a former dependency |
+| Three stages of a rotation had no submission. They lasted 0.1 to 0.4 s | The new driver | A stage lasts at least 3 s |
+| Two changes landed on builds with a lost run. That job had run again and passed | The new check | Each job's latest run must pass, and no earlier one may have failed |
+
+The author of the fixes read and accepted the five corrections. The auditor read `e2eebb9c`.
+
+### Runs
+
+One or two clusters ran at once, on 5 to 10 cores of a shared machine. All but the first had `-XX:TieredStopAtLevel=1`, to save processor time.
+S is simulated mode, G is git mode, and the digit is the seed. A record marked * failed for a fault of the checker, and passes the corrected one.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| `1782f5a4` | `ci-jobs` S1, `suspects` S1, `link-faults` S1, `pull-requests` G1, `incidents` G1, `crashes` S1*, `five-coordinators` S1* | `upgrade-from-0.2` G1 (bisection) |
+| `7f245883` | `required-jobs` G1, `limits` S1, `membership` S1 | |
+| `26222a09` | `shadow` G1*, `upgrade-from-0.2` G1 | |
+| `ae19a39c` | `restore` S1, `upgrade-from-0.3` G1 | `rotation` S1 (driver) |
+| `166127f0` without five fixes to job files, shadow mode, GitHub rulesets, YAML and `rotate-token` | `rotation` S2, `required-jobs` G2*, `upgrade-from-0.3` S2, `upgrade-from-0.2` G2. The fault simulation: 300 seeds each without options, with `--git` and with `--jobs` | |
+| `166127f0` | `required-jobs` G2, `shadow` G2, `pull-requests` G2, `restore` G2, `urgency` G2, `upgrade-from-0.3` S3, `partitions` S2, `link-faults` S2 | `rotation` S3 (status 500) |
+
+The last two rows are the final audit. Its 13 runs had 238 faults, 261,983 requests and 17,578 changes, and exercised 79 of the 89 properties.
+
+### 1,000 workers
+
+`753df98d` replayed two hours of `scale-10x`, seed 43, at speedup 20 over TLS. Three coordinators had 8 cores each, the client 4, and 40 machines
+with one core ran 25 workers each. Those took 61 to 174 s to start. The leader was killed at 152 s for 30 s, 100 workers lost power at 167 s,
+and the coordinators were cut off from each other at 282 s for 20 s. The run and its rehearsal cost 21.8 core-hours.
+
+- The log has 308,799 events and 99,468 builds. Of 23,963 changes, 22,359 landed, and none was falsely rejected; the simulator rejects 3.
+- Latency was 49.1 minutes at p50 and 67.3 at p99, against 45.1 and 59.9 in the simulator. These figures come from the log, since the replay did not finish.
+  The earlier run, with five workers per machine and three hours of seed 41, had 49.9 and 63.1 against 45.3 and 58.3.
+- Commits paused for 1.2 s at the kill, and 20.7 s at the partition. 800 builds were lost.
+- In the first 45 s the leader suspected healthy workers 344 times, probably because 25 cold JVMs shared each core.
+
+**The run did not finish.** The second finding delayed the last verdicts, and the records were saved at 804 s, when the budget for machines was nearly spent.
+One workload change was pending, and the workers' logs end 5 s before the event log. `mergeq verify --strict` therefore exits with status 1:
+
+| Check | Result |
+| --- | --- |
+| P1 from clients, P3 and P6 from workers, P4 | Hold: 83,272 responses, at most 8,000 of 97,966 builds at once, and none of 949 requests succeeded without a quorum |
+| The log alone | No violation up to its end, but two changes are not final. One is the load tool's own |
+| P2 and P5 from workers | Reported as violated, for a build that ended after its worker's log was copied, and one that still ran |
+
+A separate script covered the last row. All results before the workers' logs end match them, and 14 later ones have no counterpart. Four builds still held a slot, all
+funded in the last 12 s. Outside the two coordinator faults, 78,272 slots returned 0.16 s after their builds stopped at p99, and 3.7 s at worst.
+
+In the rehearsal, a coordinator shared its one core with 25 workers and was demoted. The leader's kill then stopped the cluster until its restart, as
+[a second fault](../docs/internals/replication.md#a-second-fault) does.
+
+### Not exercised
+
+- On the final code: the scenarios that the last two rows omit. On any commit of this audit: `crashes`, `partitions`, `five-coordinators`, `membership`,
+  `ci-jobs` and `limits` in git mode, and thus the repair of mirrors; `upgrade-from-0.2`, `incidents` and `urgency` in simulated mode.
+- Required jobs on CI launchers, in an upgrade or after a restore; a mainline check per job; `mergeq disconnect`; the rotation of the code host's secrets.
+- GitHub, hints, the web page, and sessions across a restore.
+- `fault-tests/run` other than `load`, the planted bugs, and the models.
