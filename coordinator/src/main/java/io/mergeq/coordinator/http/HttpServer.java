@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.NetworkConnector;
 
 /** The HTTP server of one coordinator. */
 public final class HttpServer implements AutoCloseable {
@@ -103,11 +105,20 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         eventStreams.close();
+        closeConnections();
         javalin.stop();
         monitor.close();
         watcher.close();
         reads.close();
         logRoutes.close();
+    }
+
+    /** Jetty would otherwise write an error to each open request while Javalin, on another thread, sets its status. */
+    private void closeConnections() {
+        for (NetworkConnector connector : javalin.jettyServer().server().getBeans(NetworkConnector.class)) {
+            connector.close();
+            connector.getConnectedEndPoints().forEach(EndPoint::close);
+        }
     }
 
     private void registerRoutes(

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,6 +69,26 @@ class HttpServerTest {
         assertThat(readiness.statusCode()).isEqualTo(503);
         assertThat(readiness.body()).contains("\"waiting_for_peers\":[\"coordinator-2\"]");
         assertThat(server.sendAnonymousGet("/healthz").statusCode()).isEqualTo(200);
+    }
+
+    @RepeatedTest(20)
+    void sendsNoInternalErrorWhileStopping() {
+        server.client.submitChange(createRequest("a", "x"));
+        List<CompletableFuture<HttpResponse<String>>> polls = Stream.generate(
+                        () -> server.startGet("/v1/changes/a?wait_ms=25000"))
+                .limit(300)
+                .toList();
+        server.awaitLongPolls(polls.size());
+
+        // The polls' responses are written while the server stops.
+        server.client.cancelChange("a");
+        server.close();
+
+        assertThat(polls)
+                .extracting(poll -> poll.thenApply(HttpResponse::statusCode)
+                        .exceptionally(closed -> 503)
+                        .join())
+                .isSubsetOf(200, 503);
     }
 
     @Test
