@@ -24,10 +24,8 @@ final class FailureCosts {
             slacks[count++] = -Math.log(flakeProbabilities[index]);
         }
         for (Cause cause : causes) {
-            if (cause.kind != Cause.Kind.INTERMITTENT) {
-                masks[count] = cause.failureMask;
-                slacks[count++] = Math.max(0, -Math.log(cause.odds));
-            }
+            masks[count] = cause.failureMask;
+            slacks[count++] = computeCauseCost(cause);
         }
         double[] costs = new double[failureCount];
         double level = 0;
@@ -49,6 +47,12 @@ final class FailureCosts {
             count = retainConstraints(masks, slacks, count, rising);
         }
         return costs;
+    }
+
+    /** An intermittent defect fails each build with a probability of one half, and every other cause fails it for certain. */
+    private static double computeCauseCost(Cause cause) {
+        double costPerFailure = cause.kind == Cause.Kind.INTERMITTENT ? Math.log(2) : 0;
+        return Math.max(0, -Math.log(cause.odds)) + Long.bitCount(cause.failureMask) * costPerFailure;
     }
 
     /** Restricts the first {@code count} masks to {@code rising}, removes the empty ones, and returns how many remain. */

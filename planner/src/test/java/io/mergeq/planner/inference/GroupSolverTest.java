@@ -51,6 +51,28 @@ class GroupSolverTest {
         assertThat(union).isEqualTo(-1);
     }
 
+    /** Every failed build contains all suspects, and each suspect is in more passed builds than its successor. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 30, 64})
+    void pruningKeepsTheIntermittentDefectWithTheFewestPasses(int failureCount) {
+        long failureMask = -1L >>> (Long.SIZE - failureCount);
+        List<Suspicion> suspicions = new ArrayList<>();
+        for (int passCount = 60; passCount > 0; passCount -= 20) {
+            Suspicion suspicion = new Suspicion(null, null, 1);
+            suspicion.causes.add(createCause(Cause.Kind.INTERMITTENT, failureMask, Math.scalb(0.01, -passCount)));
+            suspicions.add(suspicion);
+        }
+        double[] flakeProbabilities = new double[failureCount];
+        Arrays.fill(flakeProbabilities, 0.003);
+
+        new GroupSolver(suspicions, flakeProbabilities).solveGroup(List.of(FlakeRate.USUAL));
+
+        assertThat(suspicions.stream()
+                        .mapToDouble(suspicion -> suspicion.intermittentRisk)
+                        .toArray())
+                .containsExactly(new double[] {0, 0, 1}, within(1e-4));
+    }
+
     private double measureMaxError(int failureCount) {
         double maxError = 0;
         for (int trial = 0; trial < 100; trial++) {
