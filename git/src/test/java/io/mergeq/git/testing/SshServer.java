@@ -21,6 +21,7 @@ public final class SshServer implements AutoCloseable {
     public SshServer(Path directory) throws IOException {
         keyFile = directory.resolve("ssh-key");
         assumeTrue(Files.isExecutable(Path.of(PROGRAM)), PROGRAM + " is not installed");
+        assumeTrue(runProgram("sh", "-c", "command -v ssh-keygen") == 0, "ssh-keygen is not on PATH");
         runProgram("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", keyFile.toString());
         String configFile = Files.writeString(directory.resolve("sshd_config"), """
                         ListenAddress 127.0.0.1:%1$d
