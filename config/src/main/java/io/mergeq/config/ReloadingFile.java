@@ -1,5 +1,6 @@
 package io.mergeq.config;
 
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -15,6 +16,8 @@ final class ReloadingFile<T> {
     private final Function<Path, T> parser;
     private Version version;
     private T content;
+    /** If set, the read is retried, because a repair such as {@code chown} leaves the version unchanged. */
+    private boolean isUnreadable;
 
     ReloadingFile(Path file, Function<Path, T> parser) {
         this.file = file;
@@ -29,13 +32,18 @@ final class ReloadingFile<T> {
 
     synchronized T getContent() {
         Version current = readVersion(file);
-        if (!current.equals(version)) {
+        boolean isModified = !current.equals(version);
+        if (isModified || isUnreadable) {
             version = current;
             try {
                 content = parser.apply(file);
+                isUnreadable = false;
                 LOGGER.info("Reloaded {}", file);
             } catch (ConfigException e) {
-                LOGGER.error("Keeping the previous content: {}", e.getMessage());
+                isUnreadable = e.getCause() instanceof FileSystemException;
+                if (isModified || !isUnreadable) {
+                    LOGGER.error("Keeping the previous content: {}", e.getMessage());
+                }
             }
         }
         return content;
