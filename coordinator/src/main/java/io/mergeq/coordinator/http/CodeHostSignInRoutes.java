@@ -62,12 +62,16 @@ final class CodeHostSignInRoutes {
     }
 
     private void startAttempt(Context context) {
+        boolean isCli = context.queryParam("cli") != null;
+        // The callback gets only the cookies of the public URL's host. Behind a proxy, the request's own host is
+        // unknown.
+        if (context.queryParam("redirected") == null) {
+            context.redirect(client.host().publicUrl() + "/auth/login?redirected=1" + (isCli ? "&cli=1" : ""));
+            return;
+        }
         String state = Token.generate().value();
         String verifier = Token.generate().value();
-        setCookie(
-                context,
-                state + "." + verifier + "." + (context.queryParam("cli") == null ? "web" : "cli"),
-                ATTEMPT_LIFETIME);
+        setCookie(context, state + "." + verifier + "." + (isCli ? "cli" : "web"), ATTEMPT_LIFETIME);
         context.redirect(client.createAuthorizationUrl(state, verifier).toString());
     }
 

@@ -84,16 +84,21 @@ class SignInIT {
             arguments.addAll(gitea.getConnectArguments());
             deployment.runMergeq(arguments);
 
-            String code = signIn(owner, "?cli=1")
+            String code = signIn(queueUrl, owner, "?cli=1")
                     .body()
                     .lines()
                     .reduce((first, second) -> second)
                     .orElseThrow();
             assertThat(runLogin(root, code)).isEqualTo(new UserDetail(owner, true));
             String writer = TestHost.WRITERS.get(1);
-            assertThat(runLogin(root, signIn(writer, "").uri().getFragment().replace("sign-in=", "")))
+            assertThat(runLogin(
+                            root,
+                            signIn(queueUrl, writer, "").uri().getFragment().replace("sign-in=", "")))
                     .isEqualTo(new UserDetail(writer, false));
-            assertThat(signIn(TestHost.CONTRIBUTOR, "").body())
+            URI otherHostUrl = URI.create("http://localhost:" + queueUrl.getPort());
+            String otherWriter = TestHost.WRITERS.get(2);
+            assertThat(signIn(otherHostUrl, otherWriter, "?cli=1").body()).contains("It signs in as " + otherWriter);
+            assertThat(signIn(queueUrl, TestHost.CONTRIBUTOR, "").body())
                     .contains("has no push permission", "<a class=\"button\" href=\"login\">Try again");
             assertThat(openPage(HttpClient.newHttpClient(), queueUrl + "/auth/callback?code=x&state=y")
                             .statusCode())
@@ -129,12 +134,12 @@ class SignInIT {
                 UserDetail.class);
     }
 
-    private HttpResponse<String> signIn(String user, String query) throws Exception {
+    private HttpResponse<String> signIn(URI startUrl, String user, String query) throws Exception {
         HttpClient browser = HttpClient.newBuilder()
                 .cookieHandler(new CookieManager())
                 .followRedirects(HttpClient.Redirect.NORMAL)
                 .build();
-        HttpResponse<String> loginPage = openPage(browser, queueUrl + "/auth/login" + query);
+        HttpResponse<String> loginPage = openPage(browser, startUrl + "/auth/login" + query);
         HttpResponse<String> grantPage =
                 submitForm(browser, loginPage, "/user/login", "password=test-password&user_name=" + user);
         return submitForm(browser, grantPage, "/login/oauth/grant", "granted=true");
