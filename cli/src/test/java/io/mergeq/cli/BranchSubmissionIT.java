@@ -73,6 +73,7 @@ class BranchSubmissionIT {
                             .submitBranch(new BranchSubmitRequest("slow", "slow"))
                             .id())
                     .isEqualTo("slow");
+            ProcessCluster.waitUntil("every landing", () -> remote.listLandedChangeIds().containsAll(branches));
             ProcessCluster.waitUntil(
                     "the deletion of every pin",
                     () -> remote.getRemoteGit()

@@ -46,8 +46,9 @@ public final class BranchService implements AutoCloseable {
     private final boolean deletesPins;
     private boolean warmedUp;
     private long maintainedEventSequence = -1;
+    private boolean maintainedAsLeader;
 
-    private BranchService(
+    BranchService(
             CoordinatorConfig config,
             QueueService service,
             Mirror mirror,
@@ -107,10 +108,11 @@ public final class BranchService implements AutoCloseable {
         }
     }
 
-    private void runMaintenance() {
+    void runMaintenance() {
         try {
             long eventSequence = service.getHistory().getLastEventSequence();
-            if (eventSequence == maintainedEventSequence) {
+            boolean isLeader = service.getNodeStatus().isLeader();
+            if (eventSequence == maintainedEventSequence && isLeader == maintainedAsLeader) {
                 return;
             }
 
@@ -120,10 +122,11 @@ public final class BranchService implements AutoCloseable {
                 warmedUp = true;
                 submitter.warmUpCaches(mainlineCommit);
             }
-            if (deletesPins && service.getNodeStatus().isLeader()) {
+            if (deletesPins && isLeader) {
                 pins.deleteUnusedPins();
             }
             maintainedEventSequence = eventSequence;
+            maintainedAsLeader = isLeader;
         } catch (IOException | RuntimeException e) {
             LOG.warn("Repository maintenance failed and will be repeated: {}", e.getMessage());
         }

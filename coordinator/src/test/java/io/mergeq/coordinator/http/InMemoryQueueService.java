@@ -43,6 +43,7 @@ public final class InMemoryQueueService implements QueueService {
     /** Unless null, replaces the planner's estimate for every change. */
     volatile @Nullable Double landProbability;
 
+    public volatile ReplicationStatus.Role role = ReplicationStatus.Role.LEADER;
     volatile List<String> awaitedPeerIds = List.of();
     volatile CompletableFuture<Long> readySequence = CompletableFuture.completedFuture(0L);
 
@@ -122,15 +123,7 @@ public final class InMemoryQueueService implements QueueService {
     @Override
     public ReplicationStatus getNodeStatus() {
         return new ReplicationStatus(
-                "node",
-                ReplicationStatus.Role.LEADER,
-                1,
-                Optional.of("node"),
-                0,
-                0,
-                0,
-                awaitedPeerIds.isEmpty(),
-                awaitedPeerIds);
+                "node", role, 1, Optional.of("node"), 0, 0, 0, awaitedPeerIds.isEmpty(), awaitedPeerIds);
     }
 
     private Planner createPlanner(QueueView queue) {
