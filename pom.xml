@@ -33,8 +33,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <archive.skip>false</archive.skip>
     <build.directoryName>target</build.directoryName>
-    <!-- One test JVM per 8 cores, and at least one. -->
-    <test.forkCount>0.125C</test.forkCount>
+    <!-- Three test JVMs per 16 cores, and at least one. -->
+    <test.forkCount>0.1875C</test.forkCount>
     <!-- Test JVMs end too soon to repay the CPU time of the optimizing compiler. See journal/first-use-audit.md. -->
     <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</argLine>
     <grpc.version>1.85.1</grpc.version>
@@ -208,7 +208,6 @@
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
           <systemPropertyVariables>
-            <mergeq.port.partition>$${surefire.forkNumber}</mergeq.port.partition>
             <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
@@ -220,7 +219,8 @@
         <configuration>
           <forkCount>${test.forkCount}</forkCount>
           <systemPropertyVariables>
-            <mergeq.port.partition>$${surefire.forkNumber}</mergeq.port.partition>
+            <!-- A failed test keeps the logs of its nodes. -->
+            <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
           </systemPropertyVariables>
         </configuration>
         <executions>

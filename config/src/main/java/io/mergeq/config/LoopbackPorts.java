@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.stream.IntStream;
 
@@ -13,31 +14,42 @@ public final class LoopbackPorts {
     private static final int MIN_PORT = 10_000;
     private static final int MAX_PORT = 16_000;
     private static final int MAX_ATTEMPTS = 100;
-    private static final int PARTITION_COUNT = 12;
 
     private LoopbackPorts() {}
 
-    /**
-     * Returns the first of {@code portCount} consecutive ports that are free now. The ports are not reserved, so
-     * concurrent JVMs can set the system property {@code mergeq.port.partition} to draw from disjoint ranges.
-     */
+    /** Returns the first of {@code portCount} consecutive free ports. For a minute, no call in any process returns them again. */
     public static int findFreeRange(int portCount) {
-        Integer partition = Integer.getInteger("mergeq.port.partition");
-        int rangeSize = (MAX_PORT - MIN_PORT) / (partition == null ? 1 : PARTITION_COUNT);
-        int minPort = MIN_PORT + (partition == null ? 0 : Math.floorMod(partition, PARTITION_COUNT) * rangeSize);
-        int maxPort = minPort + rangeSize;
         return new SecureRandom()
-                .ints(MAX_ATTEMPTS, minPort, maxPort - portCount)
-                .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::isFree))
+                .ints(MAX_ATTEMPTS, MIN_PORT, MAX_PORT - portCount)
+                .filter(first -> IntStream.range(first, first + portCount)
+                        .allMatch(port -> canBind(port, /* reuseAddress= */ false)))
+                .filter(first -> IntStream.range(first, first + portCount).allMatch(LoopbackPorts::tryReservePort))
                 .findFirst()
-                .orElseThrow(() -> new IllegalStateException(
-                        "found no %d consecutive free ports between %d and %d".formatted(portCount, minPort, maxPort)));
+                .orElseThrow(() -> new IllegalStateException("found no %d consecutive free ports between %d and %d"
+                        .formatted(portCount, MIN_PORT, MAX_PORT)));
     }
 
+    /** Returns whether a server can listen on {@code port}. */
     public static boolean isFree(int port) {
+        return canBind(port, /* reuseAddress= */ true);
+    }
+
+    private static boolean canBind(int port, boolean reuseAddress) {
         try (ServerSocket socket = new ServerSocket()) {
-            socket.setReuseAddress(true);
+            socket.setReuseAddress(reuseAddress);
             socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Leaves a connection of {@code port} in TIME_WAIT. Only a socket with SO_REUSEADDR, which servers set, can then bind it. */
+    private static boolean tryReservePort(int port) {
+        try (ServerSocket server = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket()) {
+            client.connect(server.getLocalSocketAddress());
+            server.accept().close();
             return true;
         } catch (IOException e) {
             return false;
