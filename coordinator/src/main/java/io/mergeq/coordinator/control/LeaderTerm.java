@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 /** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
 final class LeaderTerm {
     /** A request waits behind at most this many of the planner's commands, which take the state thread about 0.1 ms each. */
-    static final int MAX_ROUND_PART_SIZE = 256;
+    static final int MAX_ROUND_PART_SIZE = 64;
 
     private final long term;
     private final EventLoop loop;
