@@ -90,3 +90,20 @@ abandoned the session, on which the leader had just funded its whole share of th
 | Replace an ungranted session every few seconds | Not built: the same loss whenever the replacement follows the commit of the opening |
 | Ignore it, count the session's age from its heartbeat, and accept any next grant | Unsafe (`ACCEPT_EARLIER_HEARTBEAT`) |
 | The same, but only the grant of a later heartbeat: chosen | No error in 25.9 million states. It costs one heartbeat interval |
+
+## A promotion that never ended
+
+Two replication tests timed out on a busy machine while a learner waited for its promotion. Looping one of them with logging failed 3 times in 60.
+The leader's first change of the membership timed out, and SOFAJRaft refused every later one as concurrent.
+
+SOFAJRaft 1.4.1 starts the new voter's replicator, and then registers a wait for it to catch up. Only a response to entries or to a probe ends that wait.
+A learner has already caught up, so its only response is to the first probe, which can arrive before the registration. On an idle log the wait
+then renews itself forever. The cluster would have kept two voters until its next entry.
+
+| Option | Assessment |
+| --- | --- |
+| Append an empty entry after a timeout | Not built. Older releases would have to accept that entry during an upgrade |
+| Stop the replicator, which fails the change | Not built. It is safe only before the joint configuration, and that stage is private too |
+| Repeat the notification at each poll (chosen) | SOFAJRaft's own test of the margin still decides. It needs two more private members |
+
+The test starts the voter's replicator in advance, which makes the race certain. It times out without the fix.

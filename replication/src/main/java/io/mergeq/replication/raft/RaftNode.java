@@ -1,6 +1,7 @@
 package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
@@ -189,6 +190,10 @@ final class RaftNode extends NodeImpl {
     /** Runs {@code reader} while no entry is appended or replaced. */
     <T> T readLog(Function<LogManager, T> reader) {
         return readLocked(() -> reader.apply(getLogManager()));
+    }
+
+    ReplicatorGroup getReplicators() {
+        return (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(this);
     }
 
     SnapshotExecutor getSnapshotExecutor() {

@@ -3,17 +3,21 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.ReplicatorType;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the leader's replicator for a peer that answers polls, is behind, and receives nothing. SOFAJRaft's replicator
- * can stop sending after a failed snapshot installation, and is otherwise replaced only by an election.
+ * Repairs the leader's replicators. SOFAJRaft's replicator can stop sending after a failed snapshot installation, and is
+ * otherwise replaced only by an election. It can also fail to report that a learner has caught up.
  */
 final class ReplicatorWatchdog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatorWatchdog.class);
@@ -33,6 +37,9 @@ final class ReplicatorWatchdog {
     /** Calls must not overlap. */
     void observeRound(PollingRound round) {
         PeerState leader = round.ownState();
+        if (leader.leading()) {
+            leader.membership().learnerIds().forEach(this::repeatCatchUpNotification);
+        }
         Map<String, PeerState> laggingPeers = leader.leading() && !scheduler.isDownloadActive()
                 ? Maps.filterValues(
                         round.peerStates(), peer -> !peer.logPosition().isAtLeast(leader.logPosition()))
@@ -54,6 +61,27 @@ final class ReplicatorWatchdog {
         });
     }
 
+    /**
+     * A promotion starts a voter's replicator, and only then waits for it to catch up. The replicator notifies that wait after
+     * each response, so the wait misses an earlier response, and lasts until the next entry.
+     */
+    private void repeatCatchUpNotification(String learnerId) {
+        ThreadId replicatorLock = node.getReplicators().getReplicator(RaftSettings.createPeerId(learnerId));
+        Object replicator = replicatorLock == null ? null : replicatorLock.lock();
+        if (replicatorLock == null || replicator == null) {
+            return;
+        }
+        try {
+            if ((boolean) FieldUtils.readField(replicator, "hasSucceeded", true)) {
+                MethodUtils.invokeMethod(replicator, true, "notifyOnCaughtUp", RaftError.SUCCESS.getNumber(), false);
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot notify the promotion of " + learnerId, e);
+        } finally {
+            replicatorLock.unlock();
+        }
+    }
+
     /** Returns false if this node no longer leads, or {@code peerId} is no member. */
     private boolean restartReplicator(String peerId) {
         return node.writeLocked(() -> node.isLeader(false)
@@ -62,7 +90,7 @@ final class ReplicatorWatchdog {
     }
 
     private boolean restartReplicator(String peerId, List<PeerId> peers, ReplicatorType type) {
-        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(node);
+        ReplicatorGroup replicators = node.getReplicators();
         for (PeerId peer : peers) {
             if (peer.getIp().equals(peerId)) {
                 replicators.stopReplicator(peer);

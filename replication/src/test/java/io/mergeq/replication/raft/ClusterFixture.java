@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,10 @@ abstract class ClusterFixture {
         cluster.stopNode(nodeId);
         TestCluster.waitUntil(() ->
                 !cluster.waitForLeader().log().getMembership().getAllVoterIds().contains(nodeId));
+    }
+
+    RaftNode getLeaderNode() throws IllegalAccessException {
+        return (RaftNode) FieldUtils.readField(cluster.waitForLeader().log(), "node", true);
     }
 
     @AfterEach

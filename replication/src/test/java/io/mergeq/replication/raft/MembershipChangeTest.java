@@ -73,6 +73,20 @@ class MembershipChangeTest extends ClusterFixture {
         cluster.assertConsistent();
     }
 
+    /** The promotion starts a replicator and then waits for it. This one has had its last response before that wait. */
+    @Test
+    void idleLeaderPromotesLearnerWhoseReplicatorCaughtUpEarly() throws IOException, IllegalAccessException {
+        String learnerId =
+                startCluster(3, TestCluster.NO_SNAPSHOTS, Duration.ofSeconds(1)).id();
+        stopUntilDemoted(learnerId);
+        assertThat(getLeaderNode().getReplicators().addReplicator(RaftSettings.createPeerId(learnerId)))
+                .isTrue();
+
+        cluster.startAllNodes();
+
+        assertThat(cluster.waitForLeader().log().getMembership().voterIds()).contains(learnerId);
+    }
+
     @Test
     void followerReportsTheLeadersRefusals() throws IOException {
         List<String> followerIds = startCluster(3).transport().getPeerIds();

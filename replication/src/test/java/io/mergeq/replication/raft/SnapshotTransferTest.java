@@ -2,12 +2,10 @@ package io.mergeq.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.ReplicatorGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest extends ClusterFixture {
@@ -100,9 +98,8 @@ class SnapshotTransferTest extends ClusterFixture {
     }
 
     private void stopLearnerReplicator() throws IllegalAccessException {
-        RaftNode leader =
-                (RaftNode) FieldUtils.readField(cluster.waitForLeader().log(), "node", true);
-        ReplicatorGroup replicators = (ReplicatorGroup) NodeField.REPLICATOR_GROUP.readValue(leader);
-        assertThat(replicators.stopReplicator(leader.listLearners().get(0))).isTrue();
+        RaftNode leader = getLeaderNode();
+        assertThat(leader.getReplicators().stopReplicator(leader.listLearners().get(0)))
+                .isTrue();
     }
 }
