@@ -84,12 +84,18 @@ public final class ConnectCommand implements Callable<Integer> {
                 return List.of(new SetupRequirement.Result(
                         "the credentials can read pull requests", SetupRequirement.State.OK, null));
             }
+            boolean wasLive = coordinator
+                    .repository()
+                    .flatMap(RepositoryConfig::codeHost)
+                    .filter(stored -> !stored.isShadow())
+                    .isPresent();
             return host
                     .listSetupRequirements(
                             administratorToken,
                             omitsWebhooks ? List.of() : listWebhookUrls(coordinator, codeHost.publicUrl()))
                     .stream()
-                    .map(requirement -> requirement.evaluate(!checksOnly, change -> setup.addChange(codeHost, change)))
+                    .map(requirement ->
+                            requirement.evaluate(!checksOnly, change -> setup.addChange(codeHost, change, wasLive)))
                     .toList();
         } catch (CodeHostException e) {
             throw createAccessError(codeHost.repository() + " on " + codeHost.url(), e);

@@ -74,7 +74,7 @@ public final class DisconnectCommand implements Callable<Integer> {
             boolean wasLive = host.filter(config -> !config.isShadow()).isPresent();
             if (wasLive && entries.isEmpty()) {
                 results.add(new SetupRequirement.Result(
-                        "the branch protection, labels, webhooks and permissions are as before the connection",
+                        SetupRecord.UNRECORDED_CHANGES.description(),
                         SetupRequirement.State.MISSING,
                         setup.getFile() + " has no record of them"));
             }

@@ -13,9 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The file with the modifications that {@code mergeq connect} made on code hosts, oldest first. It exists even if that command failed. */
 record SetupRecord(ClusterDirectory directory) {
+    /** Represents the modifications of a connection from a release before 0.4, which recorded none. */
+    static final SetupChange UNRECORDED_CHANGES = SetupChange.forRequest(
+            "the branch protection, labels, webhooks and permissions are as before the connection", null, "", Map.of());
+
     /** @param repositoryUrl the repository in the host's API */
     record Entry(String repositoryUrl, SetupChange change) {}
 
@@ -42,9 +47,13 @@ record SetupRecord(ClusterDirectory directory) {
         }
     }
 
-    void addChange(CodeHostConfig host, SetupChange change) {
+    /** Appends {@code change}. {@code wasLive} says whether the cluster already landed pull requests of {@code host}. */
+    void addChange(CodeHostConfig host, SetupChange change, boolean wasLive) {
         try {
             List<Entry> entries = new ArrayList<>(readEntries());
+            if (wasLive && entries.isEmpty()) {
+                entries.add(new Entry(host.getRepositoryApiUrl(), UNRECORDED_CHANGES));
+            }
             entries.add(new Entry(host.getRepositoryApiUrl(), change));
             writeEntries(entries);
         } catch (IOException e) {

@@ -186,6 +186,7 @@ class GiteaStatusIT {
         ShadowScenario scenario = new ShadowScenario(server, deployment);
         scenario.verifyDisconnect(initialSettings);
         scenario.verifyShadowMode();
+        scenario.verifyDisconnectAfterUpgrade();
     }
 
     private static TestPullRequest openPullRequest(String branch, Map<String, String> files) {

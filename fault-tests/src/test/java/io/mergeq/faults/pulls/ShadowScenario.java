@@ -10,6 +10,7 @@ import io.mergeq.api.ShadowReport.Outcome;
 import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.codehost.CodeHostException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -44,6 +45,17 @@ record ShadowScenario(GiteaServer server, Deployment deployment) {
         queued.awaitVerdict(ChangeState.CANCELLED);
         assertThat(readSettings(server)).isEqualTo(initialSettings);
         assertThat(runGit("ls-remote", server.getCloneUrl())).doesNotContain("mergeq");
+    }
+
+    /** Release 0.3 recorded no modifications, and a later {@code connect} records only its own. */
+    void verifyDisconnectAfterUpgrade() throws IOException {
+        deployment.connectHost("--no-shadow");
+        Files.delete(deployment.getClusterDirectory().root().resolve("code-host-changes.json"));
+        deployment.connectHost("--label=land");
+
+        assertThatThrownBy(deployment::disconnectHost)
+                .hasMessageFindingMatch("CONFIGURED +the label land is deleted")
+                .hasMessageFindingMatch("MISSING +the branch protection, labels, webhooks and permissions");
     }
 
     void verifyShadowMode() throws IOException {
