@@ -20,12 +20,21 @@ applied it slowly, the next round was larger for that, and the largest had 3,334
 | | Failed requests | Acknowledgement p50 (s) |
 | --- | --- | --- |
 | A round in one entry | 126, 51, 69 | 2.8, 2.2, 2.3 |
-| Parts of 256 commands, each after the previous one is applied (chosen) | 0, 0 | 1.6, 1.2 |
+| Parts of 256 commands, each after the previous one is applied | 0, 0 | 1.6, 1.2 |
 | Release 0.2 | 0 | 0.13 |
 
 Parts of 64 also had no failure, in three longer runs. Each part costs a commit, so they would cap funding at about 1,300 builds a second when a commit takes 50 ms.
 The first seconds remain much slower than in 0.2, which starts half as many builds in them. A later run of 60 s with parts of 256 still had 29 failures in its warm-up,
-so this is a mitigation. Smaller parts while the state thread is slow are the next option.
+so this is a mitigation.
+
+On 10 cores without other work, `--rate 240 --workers 8 --warmup 45 --duration 15` had no failure with either size. Seeds 241 and 242 ran alternately:
+
+| Part size | Acknowledgement p99 (ms) | Result to landed p99 (ms) |
+| --- | --- | --- |
+| 256 | 102, 59 | 106, 100 |
+| 64 | 51, 57 | 53, 53 |
+
+A second reader noted that a large round in parts of 64 could take over 1 s, at which the queue refuses submissions. A part is therefore an eighth of its round, from 64 to 256 commands.
 
 ## JVM options
 `cluster-load --rate 100 --workers 4 --warmup 40 --duration 15`. CPU seconds are those of all three coordinators until shortly before the end.

@@ -17,7 +17,7 @@ public final class LoopbackPorts {
 
     private LoopbackPorts() {}
 
-    /** Returns the first of {@code portCount} consecutive free ports. For a minute, no call in any process returns them again. */
+    /** Returns the first of {@code portCount} consecutive free ports. For a minute, no later call in any process returns them again. */
     public static int findFreeRange(int portCount) {
         return new SecureRandom()
                 .ints(MAX_ATTEMPTS, MIN_PORT, MAX_PORT - portCount)

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.control;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.mergeq.coordinator.ControlSettings;
 import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.clock.QueueClock;
@@ -25,8 +26,11 @@ import java.util.function.Supplier;
 
 /** The duties of the leader in one term: it proposes entries, runs planning rounds and manages leases. */
 final class LeaderTerm {
-    /** A request waits behind at most this many of the planner's commands, which take the state thread about 0.1 ms each. */
-    static final int MAX_ROUND_PART_SIZE = 64;
+    // A request waits behind one part of a planning round, whose commands take the state thread about 0.1 ms each.
+    // Each part also takes a commit, so a large round has larger parts. See journal/cluster-tail.md.
+    static final int MIN_ROUND_PART_SIZE = 64;
+    private static final int MAX_ROUND_PART_SIZE = 256;
+    private static final int LARGE_ROUND_PART_COUNT = 8;
 
     private final long term;
     private final EventLoop loop;
@@ -96,7 +100,9 @@ final class LeaderTerm {
     /** Moves a round from the planner's loop to the state thread in parts. Each waits until the previous one is applied. */
     private CompletableFuture<Void> executeRound(List<Command> round) {
         CompletableFuture<Void> applied = CompletableFuture.allOf();
-        for (List<Command> part : Lists.partition(round, MAX_ROUND_PART_SIZE)) {
+        int partSize =
+                Ints.constrainToRange(round.size() / LARGE_ROUND_PART_COUNT, MIN_ROUND_PART_SIZE, MAX_ROUND_PART_SIZE);
+        for (List<Command> part : Lists.partition(round, partSize)) {
             List<EncodedCommand> encodedPart = EncodedCommand.encodeCommands(part);
             applied = applied.thenComposeAsync(
                     unused -> CompletableFuture.allOf(

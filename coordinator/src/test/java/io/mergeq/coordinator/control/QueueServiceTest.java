@@ -36,7 +36,7 @@ class QueueServiceTest {
 
     @Test
     void largeRoundIsCommittedInParts() {
-        int buildCount = 2 * LeaderTerm.MAX_ROUND_PART_SIZE + 1;
+        int buildCount = 2 * LeaderTerm.MIN_ROUND_PART_SIZE + 1;
         cluster.addWorker("worker", buildCount);
         var budget = follower.executeCommand(new Control.SetBudget(buildCount, "admin"));
         cluster.loop.advanceTime(2_000);
@@ -52,7 +52,7 @@ class QueueServiceTest {
         }
 
         assertThat(submissions).isCompleted();
-        assertThat(chargedCounts).containsExactly(0, LeaderTerm.MAX_ROUND_PART_SIZE, buildCount - 1, buildCount);
+        assertThat(chargedCounts).containsExactly(0, LeaderTerm.MIN_ROUND_PART_SIZE, buildCount - 1, buildCount);
     }
 
     @Test

@@ -76,7 +76,7 @@ final class ReplicatorWatchdog {
                 MethodUtils.invokeMethod(replicator, true, "notifyOnCaughtUp", RaftError.SUCCESS.getNumber(), false);
             }
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot notify the promotion of " + learnerId, e);
+            throw new IllegalStateException("cannot notify the promotion of " + learnerId, e);
         } finally {
             replicatorLock.unlock();
         }
