@@ -73,7 +73,8 @@ class BranchSubmissionIT {
                             .submitBranch(new BranchSubmitRequest("slow", "slow"))
                             .id())
                     .isEqualTo("slow");
-            ProcessCluster.waitUntil("every landing", () -> remote.listLandedChangeIds().containsAll(branches));
+            ProcessCluster.waitUntil(
+                    "every landing", () -> remote.listLandedChangeIds().containsAll(branches));
             ProcessCluster.waitUntil(
                     "the deletion of every pin",
                     () -> remote.getRemoteGit()
