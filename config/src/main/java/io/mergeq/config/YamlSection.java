@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -200,6 +201,10 @@ public final class YamlSection {
 
     private <T> T parseScalar(Node value, String key, Function<String, T> parser) {
         if (value instanceof ScalarNode scalar && !scalar.getValue().isEmpty()) {
+            // An escape can denote a code point that UTF-8 lacks, so that a stored copy would never equal the value.
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(scalar.getValue())) {
+                throw createError(value, prefix + key, "must not contain an unpaired surrogate");
+            }
             return locateErrors(value, prefix + key, () -> parser.apply(scalar.getValue()));
         }
         throw createError(value, prefix + key, "must be a single non-empty value");

@@ -50,6 +50,7 @@ class JobFileTest {
     @ParameterizedTest
     @CsvSource({
         "'name: test, command: make', earlier job",
+        "'name: lint, command: \"echo \\uD800\"', unpaired surrogate",
         "'name: lint', command: is required",
         "'name: lint, command: lint, label: [a]', unknown field",
         "'name: lint, command: lint, targets: [//app/...]', prefix",
