@@ -53,6 +53,15 @@ class LostBuildTest {
         queue.assertCannotFail("a");
     }
 
+    @Test
+    void workerWhoseLossDidNotCountGetsAnotherBuild() {
+        queue.openSession("second", 1);
+        queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
+        queue.finishBuild(queue.fundPath("a"), BuildResult.LOST);
+        loseBuildsWhileOthersComplete(VerdictRules.MAX_LOST_BUILDS);
+        assertThat(queue.findFailureReason("a")).isEqualTo(FailureReason.BUILDS_LOST);
+    }
+
     private void loseBuildsWhileOthersComplete(int count) {
         for (int index = 0; index < count; index++) {
             BuildSpec build = queue.fundPath("a");

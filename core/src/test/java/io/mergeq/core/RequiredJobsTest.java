@@ -2,6 +2,7 @@ package io.mergeq.core;
 
 import static io.mergeq.core.ledger.BuildResult.CANCELLED;
 import static io.mergeq.core.ledger.BuildResult.FAILED;
+import static io.mergeq.core.ledger.BuildResult.LOST;
 import static io.mergeq.core.ledger.BuildResult.PASSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +14,11 @@ import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.command.Rejection;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.BuildState;
 import io.mergeq.core.ledger.CancelReason;
@@ -28,6 +31,9 @@ import io.mergeq.core.queue.Verdict;
 import io.mergeq.core.queue.VerdictRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RequiredJobsTest {
     private static final RequiredJob LINUX =
@@ -174,7 +180,7 @@ class RequiredJobsTest {
     void editOfAJobDiscardsThePassesOfItsChanges() {
         queue.fundPath("app");
         queue.fundPath("server");
-        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), PASSED));
+        passAllRuns();
         assertThat(listLandableChanges()).containsExactly("app", "server");
 
         requireJobs(new RequiredJob("macos", "make test", MACOS.labels(), MACOS.targets()), LINUX);
@@ -204,6 +210,72 @@ class RequiredJobsTest {
         }
 
         assertThat(((Verdict.Failed) queue.findVerdict("app")).message()).startsWith("job macos of build ");
+    }
+
+    @Test
+    void lossesOnEveryWorkerOfASmallPlatformReachTheLimit() {
+        openSession("macos-2", 1, "macos");
+        for (int index = 0; index < VerdictRules.MAX_LOST_BUILDS; index++) {
+            assertThat(queue.getView().findPendingChange(APP).isFailureDeferred())
+                    .isFalse();
+            BuildSpec build = queue.fundPath("app");
+            queue.finishBuild(getRun(build, "linux"), PASSED);
+            queue.finishBuild(getRun(build, "macos"), LOST);
+        }
+
+        assertThat(queue.getView().findPendingChange(APP).isFailureDeferred()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"server, false", "other-app, true"})
+    void onlyPassesOfTheFailedJobRuleOutAnOutage(String passingChange, boolean expectsFailure) {
+        openSession("macos-2", 1, "macos");
+        queue.submitChange("other-app", "app/other");
+        queue.fundPath("server");
+        queue.advanceTime(1_200_000);
+        passAllRuns();
+
+        queue.fundPath(passingChange);
+        passAllRuns();
+        failMacosJob(queue.fundPath("app"));
+        failMacosJob(queue.fundPath("app"));
+        queue.advanceTime(30_000);
+        queue.fundPath(passingChange);
+        passAllRuns();
+        queue.failChange("app");
+        fundMacosCheck();
+        passAllRuns();
+
+        assertThat(queue.findVerdict("app") != null).isEqualTo(expectsFailure);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PASSED", "FAILED", "LOST"})
+    void checkOfARemovedJobIsNoEvidence(BuildResult result) {
+        BuildSpec check = fundMacosCheck();
+        queue.applyCommand(new Command.PreemptBuild(check.id()));
+        requireJobs(LINUX);
+
+        queue.finishBuild(getRun(check, "macos"), result);
+
+        assertThat(queue.getView().getAttribution().getFailedChecks()).isEmpty();
+        assertThat(queue.getView().getAttribution().listUsableChecks()).isEmpty();
+    }
+
+    @Test
+    void quarantineThatWasPlannedBeforeTheJobsIsRejected() {
+        queue.assertRejected(
+                new AttributionCommand.QuarantineWorker("macos-1", new BuildId(1), List.of("app/ui"), APP, null),
+                Rejection.Reason.INVALID_ARGUMENT);
+    }
+
+    private BuildSpec fundMacosCheck() {
+        return fundBuild(new AttributionCommand.FundCheck(
+                AttributionCheck.Purpose.BASELINE, List.of("app/ui"), APP, macosSession, "macos"));
+    }
+
+    private void passAllRuns() {
+        List.copyOf(queue.getLedger().getJobRuns()).forEach(run -> queue.finishBuild(run.getSpec(), PASSED));
     }
 
     private void failMacosJob(BuildSpec build) {

@@ -118,6 +118,11 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
     public void visit(AttributionCommand.QuarantineWorker command) throws CommandRejectedException {
         String name = command.workerName();
         requireCheckable(command.targets(), command.trigger());
+        // Passes are recorded for each job, so none would end such a quarantine.
+        if (command.job() == null && !state.ledger.getJobs().getRequiredJobs().isEmpty()) {
+            throw new CommandRejectedException(
+                    INVALID_ARGUMENT, "the quarantine of worker " + name + " must name a required job");
+        }
         if (state.ledger.getSessions().stream()
                 .noneMatch(session ->
                         session.workerName().equals(name) && state.ledger.hasLabels(session, command.job()))) {
@@ -169,6 +174,7 @@ public final class AttributionManager implements AttributionCommandVisitor<Comma
         AttributionState attribution = state.attribution;
         List.copyOf(attribution.quarantines.keySet()).forEach(key -> reinstateWorker(state, key));
         attribution.workers.clear();
+        attribution.passFundingTimesMsByJob.clear();
         attribution.failedChecks.clear();
         attribution.passedChecks.clear();
         Fault fault = attribution.mainlineFault;

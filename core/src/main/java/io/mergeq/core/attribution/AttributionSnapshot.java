@@ -24,7 +24,8 @@ public record AttributionSnapshot(
         long meanPassDurationMs,
         long nextBaselineAtMs,
         List<FailedCheck> failedChecks,
-        List<DirectPush> directPushes) {
+        List<DirectPush> directPushes,
+        List<JobPasses> jobPasses) {
     /** The state of a new queue, and of every queue under rules version 1. */
     public static final AttributionSnapshot EMPTY = new AttributionSnapshot(
             List.of(),
@@ -43,9 +44,12 @@ public record AttributionSnapshot(
             0,
             0,
             List.of(),
+            List.of(),
             List.of());
 
     /** A pending change that needs several passes, or whose failure is deferred. */
     public record Change(
             ChangeId id, int requiredPassCount, @Nullable DeferredFailure deferredFailure) {}
+
+    public record JobPasses(String job, List<Long> fundingTimesMs) {}
 }

@@ -55,6 +55,9 @@ public final class AttributionState implements AttributionView {
     /** A sample of the times at which recently passed builds were funded. */
     public final NavigableSet<Long> passFundingTimesMs = new TreeSet<>();
 
+    /** The same for the passed runs of each required job. */
+    final Map<String, NavigableSet<Long>> passFundingTimesMsByJob = new TreeMap<>();
+
     public final Map<String, WorkerHealth> workers = new HashMap<>();
     public final Map<String, Fault> quarantines = new TreeMap<>();
 
@@ -165,13 +168,20 @@ public final class AttributionState implements AttributionView {
     public void recordPassTiming(BuildRecord pass) {
         meanPassDurationMs +=
                 (pass.getDurationMs() - meanPassDurationMs) / (meanPassDurationMs == 0 ? 1 : DURATION_WINDOW_BUILDS);
-        long timeMs = pass.spec().fundedAtMs();
+        addPassSample(passFundingTimesMs, pass.spec().fundedAtMs());
+    }
+
+    public void recordJobPass(String job, long fundedAtMs) {
+        addPassSample(passFundingTimesMsByJob.computeIfAbsent(job, unused -> new TreeSet<>()), fundedAtMs);
+    }
+
+    private void addPassSample(NavigableSet<Long> timesMs, long timeMs) {
         long spacingMs = getShortIntervalMs() / SAMPLES_PER_SHORT_INTERVAL;
-        if (!hasPassFundedBetween(timeMs - spacingMs, timeMs + spacingMs)) {
-            passFundingTimesMs.add(timeMs);
+        if (!hasTimeBetween(timesMs, timeMs - spacingMs, timeMs + spacingMs)) {
+            timesMs.add(timeMs);
         }
-        if (passFundingTimesMs.size() > MAX_PASS_SAMPLES) {
-            passFundingTimesMs.pollFirst();
+        if (timesMs.size() > MAX_PASS_SAMPLES) {
+            timesMs.pollFirst();
         }
     }
 
@@ -180,14 +190,16 @@ public final class AttributionState implements AttributionView {
         return meanPassDurationMs / SHORT_INTERVALS_PER_BUILD;
     }
 
-    /** Returns whether builds have passed that were funded shortly before and shortly after {@code timeMs}. */
-    public boolean wasFarmWorkingAt(long timeMs) {
-        return hasPassFundedBetween(timeMs - getShortIntervalMs(), timeMs)
-                && hasPassFundedBetween(timeMs, timeMs + getShortIntervalMs());
+    /** Returns whether runs of {@code job}, or with null builds, have passed that were funded shortly before and shortly after {@code timeMs}. */
+    boolean wasFarmWorkingAt(@Nullable String job, long timeMs) {
+        NavigableSet<Long> timesMs = job == null ? passFundingTimesMs : passFundingTimesMsByJob.get(job);
+        return timesMs != null
+                && hasTimeBetween(timesMs, timeMs - getShortIntervalMs(), timeMs)
+                && hasTimeBetween(timesMs, timeMs, timeMs + getShortIntervalMs());
     }
 
-    private boolean hasPassFundedBetween(long firstMs, long lastMs) {
-        return !passFundingTimesMs.subSet(firstMs, true, lastMs, true).isEmpty();
+    private static boolean hasTimeBetween(NavigableSet<Long> timesMs, long firstMs, long lastMs) {
+        return !timesMs.subSet(firstMs, true, lastMs, true).isEmpty();
     }
 
     public boolean isFundingPaused() {
@@ -232,7 +244,10 @@ public final class AttributionState implements AttributionView {
                 meanPassDurationMs,
                 nextBaselineAtMs,
                 List.copyOf(failedChecks),
-                List.copyOf(directPushes));
+                List.copyOf(directPushes),
+                passFundingTimesMsByJob.entrySet().stream()
+                        .map(entry -> new AttributionSnapshot.JobPasses(entry.getKey(), List.copyOf(entry.getValue())))
+                        .toList());
     }
 
     /** Restores {@code snapshot} into a {@code queue} that has its changes already. */
@@ -247,6 +262,8 @@ public final class AttributionState implements AttributionView {
         snapshot.runningChecks().forEach(check -> runningChecks.put(check.build(), check));
         passedChecks.addAll(snapshot.passedChecks());
         passFundingTimesMs.addAll(snapshot.passFundingTimesMs());
+        snapshot.jobPasses()
+                .forEach(passes -> passFundingTimesMsByJob.put(passes.job(), new TreeSet<>(passes.fundingTimesMs())));
         workers.putAll(snapshot.workers());
         snapshot.quarantines().forEach(fault -> quarantines.put(fault.getWorkerKey(), fault));
         mainlineFault = snapshot.mainlineFault();

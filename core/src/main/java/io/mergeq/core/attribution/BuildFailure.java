@@ -4,6 +4,7 @@ import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.CancelReason;
+import io.mergeq.core.ledger.JobStatus;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
 import java.util.ArrayList;
@@ -79,6 +80,15 @@ public record BuildFailure(Build build, List<String> namedTargets) {
 
     public String getWorkerKey() {
         return build.getSpec().getWorkerKey();
+    }
+
+    /** Returns when the failed command took its slot. A required job may have waited for one since its build was funded. */
+    long getStartedAtMs() {
+        return build.getRecord().jobs().stream()
+                .filter(job -> job.name().equals(getJob()))
+                .mapToLong(JobStatus::startedAtMs)
+                .findFirst()
+                .orElse(build.getSpec().fundedAtMs());
     }
 
     boolean hasSameJob(BuildFailure other) {

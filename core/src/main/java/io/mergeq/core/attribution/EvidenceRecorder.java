@@ -5,6 +5,7 @@ import io.mergeq.core.QueueState;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.WorkerSession;
 import io.mergeq.core.queue.PendingChange;
 import io.mergeq.core.queue.TargetSet;
@@ -45,6 +46,7 @@ public final class EvidenceRecorder implements Attributor {
             }
         } else if (check != null
                 && check.purpose() != AttributionCheck.Purpose.WORKER_TEST
+                && build.getRecord().cancelReason() != CancelReason.INVALIDATED
                 && (isWorkerError || BuildFailure.hasFailedCommand(build))) {
             recordFailedCheck(build, check);
         }

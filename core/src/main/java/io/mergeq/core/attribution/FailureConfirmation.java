@@ -165,7 +165,7 @@ public final class FailureConfirmation {
     }
 
     private boolean wasFarmWorking(BuildFailure failure) {
-        return state.attribution.wasFarmWorkingAt(failure.build().getSpec().fundedAtMs());
+        return state.attribution.wasFarmWorkingAt(failure.getJob(), failure.getStartedAtMs());
     }
 
     private boolean isAwaitingResult(Baseline baseline) {

@@ -16,6 +16,7 @@ import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.queue.ChangeList;
 import io.mergeq.core.queue.FinalState;
 import io.mergeq.core.queue.PendingChange;
+import io.mergeq.core.queue.VerdictRules;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -131,6 +132,12 @@ public final class BuildManager {
         List<Build> finishedBuilds = List.copyOf(head.conclusiveBuilds);
         head.conclusiveBuilds.clear();
         finishedBuilds.forEach(head::addBuild);
+    }
+
+    /** Cancels the unfinished {@code check}, and discards its result even if it was cancelling already. */
+    public void invalidateCheck(Build check) {
+        requestCancel(check, CancelReason.INVALIDATED);
+        check.recordCancelRequest(CancelReason.INVALIDATED);
     }
 
     private Build chargeBuild(
@@ -308,18 +315,34 @@ public final class BuildManager {
 
     /** Returns the workers that run the same path, or on which a build of {@code head} was lost or has failed. */
     private Set<String> getAvoidedWorkers(PendingChange head, List<Build> samePathBuilds) {
-        Set<String> workerNames = new HashSet<>();
+        Set<String> workerNames = getLosingWorkers(head);
         samePathBuilds.forEach(build -> workerNames.add(build.getSpec().workerName()));
-        for (Build build : head.inconclusiveBuilds) {
-            if (build.getRecord().result() == BuildResult.LOST) {
-                workerNames.add(build.getSpec().workerName());
-            }
-        }
         for (Build build : head.conclusiveBuilds) {
             if (state.rulesVersion >= RulesVersion.V2 && BuildFailure.hasFailedCommand(build)) {
                 workerNames.add(build.getSpec().workerName());
             }
         }
         return workerNames;
+    }
+
+    /** Once every worker of a job has lost a build of {@code head}, omits those that the limit on losses still needs. */
+    private Set<String> getLosingWorkers(PendingChange head) {
+        Set<String> losingWorkers = new HashSet<>();
+        Set<String> countedWorkers = new HashSet<>();
+        String latestJob = null;
+        for (Build build : head.inconclusiveBuilds) {
+            if (build.getRecord().result() == BuildResult.LOST) {
+                losingWorkers.add(build.getSpec().workerName());
+                latestJob = build.getSpec().job();
+            }
+            if (VerdictRules.isAttributableLoss(build)) {
+                countedWorkers.add(build.getSpec().workerName());
+            }
+        }
+        return state.rulesVersion < RulesVersion.V3
+                        || countedWorkers.isEmpty()
+                        || state.ledger.hasActiveWorker(latestJob, name -> !losingWorkers.contains(name))
+                ? losingWorkers
+                : countedWorkers;
     }
 }

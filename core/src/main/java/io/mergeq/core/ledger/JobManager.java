@@ -84,6 +84,8 @@ final class JobManager {
             state.attribution.recordWorkerPass(
                     run.getSpec().getWorkerKey(),
                     Objects.requireNonNull(run.getSpec().parent()));
+            state.attribution.recordJobPass(
+                    Objects.requireNonNull(run.getSpec().job()), run.getSpec().fundedAtMs());
         }
         Build build = findAwaitingBuild(run);
         if (build == null) {

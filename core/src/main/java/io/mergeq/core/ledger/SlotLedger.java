@@ -235,7 +235,7 @@ public final class SlotLedger {
         return availableSessions.stream()
                 .map(slots -> slots.session)
                 .filter(session ->
-                        workerNames.test(session.workerName()) && acceptsJob(session, job) && filter.test(session))
+                        acceptsJob(session, job) && workerNames.test(session.workerName()) && filter.test(session))
                 .findFirst()
                 .orElse(null);
     }

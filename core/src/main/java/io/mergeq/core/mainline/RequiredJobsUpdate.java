@@ -8,7 +8,6 @@ import io.mergeq.core.event.MainlineEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildManager;
-import io.mergeq.core.ledger.CancelReason;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.queue.PendingChange;
 import java.util.List;
@@ -40,8 +39,7 @@ final class RequiredJobsUpdate {
             }
         }
         for (BuildId check : List.copyOf(state.attribution.runningChecks.keySet())) {
-            builds.requestCancel(
-                    Objects.requireNonNull(state.ledger.findChargedBuild(check)), CancelReason.INVALIDATED);
+            builds.invalidateCheck(Objects.requireNonNull(state.ledger.findChargedBuild(check)));
         }
         AttributionManager.discardJobEvidence(state);
     }

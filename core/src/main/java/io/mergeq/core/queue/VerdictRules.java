@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildRecord;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
+import io.mergeq.core.ledger.BuildSpec;
 import io.mergeq.core.ledger.MergeFailure;
 import io.mergeq.core.ledger.SlotLedger;
 import io.mergeq.core.ledger.WorkerSession;
@@ -159,17 +160,30 @@ public final class VerdictRules {
                 || findEligiblePass(change) != null) {
             return false;
         }
-        List<String> workerNames = change.inconclusiveBuilds.stream()
+        List<BuildSpec> losses = change.inconclusiveBuilds.stream()
                 .filter(VerdictRules::isAttributableLoss)
-                .map(build -> build.getSpec().workerName())
+                .map(Build::getSpec)
                 .toList();
+        return losses.size() >= MAX_LOST_BUILDS
+                && losses.stream()
+                        .map(BuildSpec::job)
+                        .distinct()
+                        .anyMatch(job -> isLostOnEnoughWorkers(job, losses, ledger));
+    }
+
+    /** Only the workers of {@code job} count, because no other worker can lose it. */
+    private static boolean isLostOnEnoughWorkers(@Nullable String job, List<BuildSpec> losses, SlotLedger ledger) {
         long workerCount = ledger.getSessions().stream()
-                .filter(ledger::acceptsBuilds)
+                .filter(session -> ledger.acceptsJob(session, job))
                 .map(WorkerSession::workerName)
                 .distinct()
                 .count();
-        long requiredWorkerCount = Math.max(2, Math.min(MAX_LOST_BUILDS, workerCount));
-        return workerNames.size() >= MAX_LOST_BUILDS && Set.copyOf(workerNames).size() >= requiredWorkerCount;
+        long losingWorkerCount = losses.stream()
+                .filter(loss -> Objects.equals(loss.job(), job))
+                .map(BuildSpec::workerName)
+                .distinct()
+                .count();
+        return losingWorkerCount >= Math.max(2, Math.min(MAX_LOST_BUILDS, workerCount));
     }
 
     @Internal
