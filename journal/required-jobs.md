@@ -57,4 +57,28 @@ and there are no flakes. Every verdict was right. The figures are minutes, for s
 | 2 | 192 + 96 | 12.4, 12.3, 12.5 | 18.6, 17.9, 21.6 | 22.6, 21.3, 26.5 | 39.3, 42.5, 40.5 |
 
 A larger pool for one job costs 0.4 minutes at p50 instead of gaining. The likely cause is that the planner prices slots by the free slots
-of all platforms, and so fills the small one with less valuable builds. Jobs are not measured at a budget of 800 or on real processes.
+of all platforms, and so fills the small one with less valuable builds. The latency of jobs is not measured on real processes.
+
+At a budget of 800, two jobs for every change had a p50 of 19.7 and 19.8 minutes and a p99 of 28.7 and 34.4 (seeds 1 and 2; 1,000 changes at
+600 an hour; each job takes 12 to 22 minutes, independently). One command at a budget of 400 had 18.4 and 18.3, and 27.1 and 30.4.
+
+## Rules that still counted all workers
+
+A later review ran the state machine and planner in virtual time with 150 Linux and 50 macOS workers, a budget of 800, and 1,500 changes at 1,200 an hour,
+of which a third need macOS. About every 20 minutes, the macOS jobs that started during 30 to 230 s failed.
+
+| Rules | Valid changes that failed, in 14 seeds |
+| --- | --- |
+| At first: any passed build shows that the farm worked, and outages are sought among all builds | 17 |
+| Only a passed run of the failed job shows that the farm worked | 9 |
+| Each job's builds are also scanned for an outage | 3 |
+
+An interval of one job is used only once it has ended. An open one would pause the other platforms, or discard the failures of a broken mainline without end.
+The last 3 failures, and 7 in one of 16 further seeds, were in outages of 37 and 51 s. Those hit too few changes for the scan, and had passes within a short interval on
+both sides. These runs also spent up to 52 s in the planner, which tested the trust of every Linux worker for a confirmation on macOS. It now tests the labels first.
+
+A change that lost every macOS job never failed, because the limit on losses asked for 8 workers and the platform had 3. The limit now counts the job's workers. It was
+also missed, with or without jobs, once every worker had a loss that did not count, because all further builds then went to one worker. A job with one worker still never reaches it.
+
+A check that was cancelling when the jobs changed could open a fault for a removed job, which no check could clear. Its result is now discarded.
+Random edits of the jobs, new epochs, new planners, closed sessions and restored snapshots showed no divergence, leaked slot or wrong verdict.

@@ -7,6 +7,7 @@ import io.mergeq.core.ledger.BuildId;
 import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
+import io.mergeq.core.ledger.JobStatus;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -34,6 +35,7 @@ final class BuildWindow {
 
     /** A build that runs, has passed or has failed. */
     static final class Sample {
+        final List<String> jobs;
         BuildSpec spec;
         boolean isRunning = true;
         long finishedAtMs;
@@ -47,8 +49,9 @@ final class BuildWindow {
         /** The targets among which the cause of the failure lies. */
         List<String> targets = List.of();
 
-        Sample(BuildSpec spec) {
-            this.spec = spec;
+        Sample(Build build) {
+            this.jobs = build.getRecord().jobs().stream().map(JobStatus::name).toList();
+            this.spec = build.getSpec();
         }
 
         boolean isCheck() {
@@ -86,6 +89,13 @@ final class BuildWindow {
         return samples.values();
     }
 
+    /** Returns the samples of the builds that need {@code job}, except those in which another job failed. */
+    List<Sample> listJobSamples(String job) {
+        return samples.values().stream()
+                .filter(sample -> sample.symptom == null ? sample.jobs.contains(job) : job.equals(sample.spec.job()))
+                .toList();
+    }
+
     /** Returns the usual share of the builds that are independent failures with {@code symptom}. */
     double getFailureRate(Symptom symptom) {
         return failureRates.getOrDefault(symptom, PRIOR_FAILURE_RATE);
@@ -101,7 +111,7 @@ final class BuildWindow {
 
     void addBuild(Build build) {
         if (!isQuarantined(build.getSpec())) {
-            samples.put(build.getId(), new Sample(build.getSpec()));
+            samples.put(build.getId(), new Sample(build));
         }
     }
 

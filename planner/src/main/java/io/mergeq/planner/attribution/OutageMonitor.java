@@ -10,8 +10,10 @@ import io.mergeq.core.event.AttributionEvent;
 import io.mergeq.core.event.QueueEvent;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.BuildId;
+import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.ledger.WorkerSession;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An interval without a known end is also declared as an {@link Outage}. If its builds fail quickly, funding pauses. An
  * outage that lasts long is left to {@link MainlineMonitor}, because one of the changes may be its fix.
+ *
+ * <p>The passes of builds that do not need a required job can hide its outage, so each job's builds are also scanned alone. Such
+ * an interval pauses nothing, and its failures are discarded once it has ended.
  */
 final class OutageMonitor implements Monitor {
     private static final int MAX_BUILD_DURATIONS = 2;
@@ -39,6 +44,7 @@ final class OutageMonitor implements Monitor {
     private final FailureIndex failures;
     private final BuildWindow window;
     private List<FailureInterval> intervals = List.of();
+    private final List<FailureInterval> jobIntervals = new ArrayList<>();
     private boolean isStale = true;
     private long nextScanAtMs = Long.MAX_VALUE;
 
@@ -87,7 +93,7 @@ final class OutageMonitor implements Monitor {
 
     @Override
     public void observeResult(Build build, @Nullable BuildFailure failure) {
-        isStale |= window.recordResult(build, failure) || !intervals.isEmpty() || attribution.getOutage() != null;
+        isStale |= window.recordResult(build, failure) || hasIntervals() || attribution.getOutage() != null;
         window.removeOldSamples(
                 id -> intervals.stream().anyMatch(interval -> interval.isTotal() && interval.containsBuild(id)));
     }
@@ -115,13 +121,25 @@ final class OutageMonitor implements Monitor {
         } else if (outage != null && !isLong(outage, round.nowMs)) {
             nextScanAtMs = Math.min(nextScanAtMs, getDeadlineMs(outage));
         }
-        isStale = (!intervals.isEmpty() && discardBuilds(round)) || isChanged;
+        isStale = (hasIntervals() && discardBuilds(round)) || isChanged;
         round.isDue(nextScanAtMs);
     }
 
+    private boolean hasIntervals() {
+        return !intervals.isEmpty() || !jobIntervals.isEmpty();
+    }
+
     private void scanWindow(long nowMs) {
-        intervals = new ArrayList<>();
         nextScanAtMs = Long.MAX_VALUE;
+        intervals = scanSamples(window.getSamples(), nowMs);
+        jobIntervals.clear();
+        for (RequiredJob job : queue.getLedger().getJobs().getRequiredJobs()) {
+            jobIntervals.addAll(scanSamples(window.listJobSamples(job.name()), nowMs));
+        }
+    }
+
+    private List<FailureInterval> scanSamples(Collection<BuildWindow.Sample> samples, long nowMs) {
+        List<FailureInterval> foundIntervals = new ArrayList<>();
         for (Symptom symptom : Symptom.values()) {
             OutageScan scan = new OutageScan(
                     symptom,
@@ -129,9 +147,10 @@ final class OutageMonitor implements Monitor {
                     window.isSymptomOfDefects(symptom),
                     attribution.getShortIntervalMs(),
                     nowMs);
-            intervals.addAll(scan.findIntervals(window.getSamples()));
+            foundIntervals.addAll(scan.findIntervals(samples));
             nextScanAtMs = Math.min(nextScanAtMs, scan.getNextSurvivalAtMs());
         }
+        return foundIntervals;
     }
 
     private @Nullable Outage chooseOutage(long nowMs) {
@@ -182,12 +201,22 @@ final class OutageMonitor implements Monitor {
                 intervals.stream().filter(this::isHandled).toList();
         Stream<Build> failedBuilds = failures.streamFailures()
                 .map(BuildFailure::build)
-                .filter(build -> handled.stream().anyMatch(interval -> isFailedBy(build, interval)));
+                .filter(build -> handled.stream().anyMatch(interval -> isFailedBy(build, interval))
+                        || isFailedByEndedJobOutage(build));
         Stream<Build> doomedBuilds = FailureIndex.streamRunningBuilds(queue)
                 .filter(build -> handled.stream()
                         .anyMatch(interval -> interval.containsBuild(build.getId())
                                 && interval.lastDoomedBuild().isAfter(build.getId())));
         return FailureIndex.discardBuilds(round, Stream.concat(failedBuilds, doomedBuilds));
+    }
+
+    private boolean isFailedByEndedJobOutage(Build build) {
+        return jobIntervals.stream()
+                .anyMatch(interval -> !interval.isOpen()
+                        && Objects.equals(
+                                interval.lastFailure().spec.job(),
+                                build.getSpec().job())
+                        && isFailedBy(build, interval));
     }
 
     private static boolean isFailedBy(Build build, FailureInterval interval) {

@@ -8,9 +8,12 @@ import io.mergeq.api.mapping.TransitionConverter;
 import io.mergeq.core.QueueStateMachine;
 import io.mergeq.core.QueueView;
 import io.mergeq.core.Transition;
+import io.mergeq.core.attribution.BuildFailure;
 import io.mergeq.core.command.Command;
+import io.mergeq.core.command.Control;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.ledger.Build;
+import io.mergeq.core.ledger.BuildKind;
 import io.mergeq.core.ledger.BuildReport;
 import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.BuildSpec;
@@ -122,6 +125,29 @@ class RequiredJobsPlanningTest {
 
         failingRuns = run -> false;
         runUntil(() -> queue.getFinalCount(FinalState.LANDED) == 3);
+    }
+
+    @Test
+    void outageOfOneJobIsFoundAmongPassingBuildsWithoutThatJob() {
+        applyCommand(new Control.SetBudget(400, "admin"));
+        IntStream.range(4, 12).forEach(index -> openSession("linux", index, 40));
+        IntStream.range(0, 8).forEach(index -> openSession("macos", index, 10));
+        failingRuns = run -> run.job().equals("macos") && run.fundedAtMs() == 0;
+        for (int index = 0; index < 14; index++) {
+            submitChanges("ios" + index + "-", 1);
+            submitChanges("server" + index + "-", 8);
+        }
+        queue.getPendingChanges()
+                .forEach(change ->
+                        applyCommand(new Command.FundBuild(change.getId(), BuildKind.SPECULATIVE, List.of())));
+        nowMs = 1_000;
+        submitChanges("ios-later", 1);
+
+        runUntil(() -> nowMs > JOB_DURATION_MS + 1_000);
+
+        assertThat(queue.getPendingChanges())
+                .anyMatch(change -> BuildFailure.countDiscardedFailures(change) > 0)
+                .allMatch(change -> BuildFailure.listFailures(change).isEmpty());
     }
 
     @Test
