@@ -76,6 +76,11 @@ public final class BuildTree {
         if (buildId.value() > change.lastBuildId || change.ordinal >= knownChangeCount) {
             return false;
         }
-        return change.mainlineIndex < mainlineLength || (findRank(change) >= 0) == isProbe;
+        return hasOnMainline(change) || (findRank(change) >= 0) == isProbe;
+    }
+
+    /** Returns whether {@code change} landed before the build was funded. */
+    boolean hasOnMainline(ChangeBelief change) {
+        return change.mainlineIndex < mainlineLength;
     }
 }

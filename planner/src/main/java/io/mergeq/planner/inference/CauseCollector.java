@@ -50,7 +50,7 @@ final class CauseCollector {
     /** Returns the changes that have a cause, in queue order. */
     List<Suspicion> collectSuspicions() {
         List<TargetState> targets = markTargets();
-        group.discardedEntries.removeIf(entry -> !addCauses(entry));
+        group.removedEntries.removeIf(entry -> !addCauses(entry));
         for (TargetState target : targets) {
             target.entries.forEach(this::addCauses);
             target.failureMask = 0;
@@ -82,7 +82,7 @@ final class CauseCollector {
     /** Adds the causes of {@code entry}, and returns whether a failed build exercised it. */
     private boolean addCauses(TargetEntry entry) {
         ChangeBelief change = entry.change;
-        long mask = entry.target.failureMask & getVisit(change).failureMask;
+        long mask = entry.target.failureMask & getVisit(change).failureMask & ~findFailuresAfterLanding(change);
         if (mask == 0) {
             return false;
         }
@@ -96,6 +96,15 @@ final class CauseCollector {
         addConflicts(entry, mask);
         addPrerequisites(entry, mask);
         return true;
+    }
+
+    /** The model counts no passes of a landed change, so it must not count the failures of later builds either. */
+    private long findFailuresAfterLanding(ChangeBelief change) {
+        long mask = 0;
+        for (int index = 0; change.isLanded() && index < group.failures.size(); index++) {
+            mask |= group.failures.get(index).tree().hasOnMainline(change) ? 1L << index : 0;
+        }
+        return mask;
     }
 
     /** Adds one cause for each run of consecutive partners that the same failed builds contain. */

@@ -33,8 +33,8 @@ public final class FailureGroup {
     /** Bit i of a failure mask stands for element i, as of the latest {@link #solveGroup}. */
     final List<Failure> failures = new ArrayList<>(2);
 
-    /** The entries of suspects that have left the queue without landing. They may still explain failures. */
-    final List<TargetEntry> discardedEntries = new ArrayList<>(0);
+    /** The entries of suspects that have left the queue. They may still explain failures. */
+    final List<TargetEntry> removedEntries = new ArrayList<>(0);
 
     /** Whether an earlier group of the target was full. The flake rate that it found is then likely to persist. */
     boolean isOverflow;

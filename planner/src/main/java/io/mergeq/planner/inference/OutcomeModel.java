@@ -177,13 +177,9 @@ public final class OutcomeModel {
         change.lastBuildId = lastBuildId;
         groups.solveNewFailures(/* includesDeferred= */ true);
         for (Suspicion suspicion : change.suspicions) {
-            FailureGroup group = suspicion.group;
             if (suspicion.likeliestCauseProbability > MIN_EXPLAINING_PROBABILITY) {
-                group.removeFailures(suspicion.explainedFailures);
+                suspicion.group.removeFailures(suspicion.explainedFailures);
             }
-            change.entries.stream()
-                    .filter(entry -> group.target == null || entry.target == group.target)
-                    .forEach(group.discardedEntries::add);
         }
         removeChange(change);
     }
@@ -296,7 +292,13 @@ public final class OutcomeModel {
     }
 
     private void removeChange(ChangeBelief change) {
-        change.suspicions.forEach(suspicion -> groups.observeEvidence(suspicion.group));
+        for (Suspicion suspicion : change.suspicions) {
+            FailureGroup group = suspicion.group;
+            change.entries.stream()
+                    .filter(entry -> group.target == null || entry.target == group.target)
+                    .forEach(group.removedEntries::add);
+            groups.observeEvidence(group);
+        }
         targets.removeChange(change);
         size -= change.size;
         change.markRemoved();

@@ -148,6 +148,26 @@ class OutcomeModelTest {
     }
 
     @Test
+    void landedChangeStillExplainsEarlierFailures() {
+        queue.makeBusy();
+        queue.submitChange("partner", "t", "u");
+        List.of("conflicting", "sound", "witness").forEach(id -> queue.submitChange(id, "t"));
+        queue.finishBuild(queue.fundProbe("witness", "partner"), PASSED);
+        queue.finishBuild(queue.fundBuild("conflicting", SPECULATIVE, "partner"), PASSED);
+        queue.finishBuild(queue.fundBuild("conflicting", SPECULATIVE), FAILED, "t");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            queue.finishBuild(queue.fundBuild("sound", SPECULATIVE), FAILED, "t");
+            queue.finishBuild(queue.fundBuild("witness", SPECULATIVE, "sound"), FAILED, "t");
+        }
+
+        queue.finishPlannedBuilds("partner", build -> queue.finishBuild(build, FAILED, "u"));
+
+        assertThat(queue.findVerdict("conflicting")).isInstanceOf(Verdict.Landed.class);
+        assertThat(queue.findVerdict("sound")).isNull();
+        assertThat(getProbability("sound")).isGreaterThan(0.8);
+    }
+
+    @Test
     void hintMovesTheRiskToItsChange() {
         List.of("a", "b", "c", "head").forEach(id -> queue.submitChange(id, "t"));
         queue.failBuildWithHint(queue.fundBuild("head", SPECULATIVE), "t", "b");
