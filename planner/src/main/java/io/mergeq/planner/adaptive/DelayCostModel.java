@@ -33,7 +33,7 @@ final class DelayCostModel {
     private static final double TAIL_QUANTILE = 0.86;
 
     /** Keeps the hazard of a head that cannot be ready in time finite. */
-    private static final double MIN_READY_PROBABILITY = 0.02;
+    private static final double MIN_READY_PROBABILITY = 0.007;
 
     private static final double MIN_WEIGHT = 0.004;
 
@@ -44,7 +44,6 @@ final class DelayCostModel {
     private final double bodyOddsFactorPerStep;
     private double timeScaleMs = 1;
     private double tailLatencyMs = 1;
-    private double medianLatencyMs;
     private long gridOriginMs;
     private double maxTailRate;
 
@@ -72,7 +71,8 @@ final class DelayCostModel {
 
     /** Returns whether {@code head} is so young that keeping it pending makes no dependent late. */
     boolean hasSlack(Head head, long nowMs) {
-        return nowMs - head.queuedAtMs < Math.min(medianLatencyMs, parameters.maxVerdictDelay() * timeScaleMs);
+        return maxTailRate > 0
+                && nowMs - head.queuedAtMs < Math.min(tailLatencyMs, parameters.maxVerdictDelay() * timeScaleMs);
     }
 
     /** Returns whether a build of {@code head} that starts at {@code nowMs} would end in the tail of the latencies. */
@@ -107,7 +107,6 @@ final class DelayCostModel {
                             relativeLatency,
                             parameters.tailStart()
                                     * Math.pow(relativeLatency / parameters.tailStart(), parameters.tailAdaptation()));
-            medianLatencyMs = latencies.getQuantileMs(0.5);
             maxTailRate = parameters.tailRate() * Math.pow(meanSlotPrice, -parameters.tailPriceExponent());
         }
         long workCount = 0;

@@ -28,6 +28,9 @@ record ProbeDesign(
     /** The share of a stack parent's risk of not landing that is expected to affect one probe. */
     private static final double PARENT_RISK_SHARE = 0.1;
 
+    /** The share of a dependency's risk that fails it while the probe runs, which cancels the probe. */
+    private static final double REFUTATION_RISK_SHARE = 0.15;
+
     static ProbeDesign of(Head head, Head[] dependencies, PlannerParameters parameters) {
         double singleRisk = 0;
         double pairRisk = 1e-9;
@@ -82,10 +85,11 @@ record ProbeDesign(
         return singleRisk < parameters.maxPooledChangeRisk() && dependency.isLikelyToLand();
     }
 
-    /** Returns the probability that {@code dependency} or a stack ancestor fails the probe without any conflict. */
+    /** Returns the probability that {@code dependency} or a stack ancestor refutes the probe, or fails it without any conflict. */
     private static double getSingleRisk(Head head, Head dependency) {
         double risk = dependency.defectRisk * head.estimateSharedFraction(dependency)
                 + dependency.cancelProbability
+                + REFUTATION_RISK_SHARE * (dependency.defectRisk + dependency.conflictRisk + dependency.attributedRisk)
                 + dependency.belief.getPrerequisiteProbability();
         if (dependency.attributedRisk > 0) {
             risk += dependency.attributedRisk * (1 - dependency.belief.getConflictShare());
