@@ -77,6 +77,10 @@ An interval of one job is used only once it has ended. An open one would pause t
 The last 3 failures, and 7 in one of 16 further seeds, were in outages of 37 and 51 s. Those hit too few changes for the scan, and had passes within a short interval on
 both sides. These runs also spent up to 52 s in the planner, which tested the trust of every Linux worker for a confirmation on macOS. It now tests the labels first.
 
+Both failures of each such change were in the same outage. Two failures of a job therefore now confirm each other only if a passed run of that job started between them.
+Otherwise the second failure must follow a check. With uniform targets and outages of 30 to 60 s, 8 paired seeds went from 12 wrong failures to none. On 22 seeds with
+log-uniform targets and outages of 30 to 230 s, neither rule failed a valid change, and both had a mean p99 of 30.5 minutes.
+
 A change that lost every macOS job never failed, because the limit on losses asked for 8 workers and the platform had 3. The limit now counts the job's workers. It was
 also missed, with or without jobs, once every worker had a loss that did not count, because all further builds then went to one worker. A job with one worker still never reaches it.
 

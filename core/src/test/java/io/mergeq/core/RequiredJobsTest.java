@@ -227,8 +227,9 @@ class RequiredJobsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"server, false", "other-app, true"})
-    void onlyPassesOfTheFailedJobRuleOutAnOutage(String passingChange, boolean expectsFailure) {
+    @CsvSource({"server, true, false", "other-app, false, false", "other-app, true, true"})
+    void onlyPassesOfTheFailedJobRuleOutAnOutage(
+            String passingChange, boolean passesBetweenFailures, boolean expectsFailure) {
         openSession("macos-2", 1, "macos");
         queue.submitChange("other-app", "app/other");
         queue.fundPath("server");
@@ -237,7 +238,13 @@ class RequiredJobsTest {
 
         queue.fundPath(passingChange);
         passAllRuns();
+        queue.advanceTime(15_000);
         failMacosJob(queue.fundPath("app"));
+        queue.advanceTime(15_000);
+        if (passesBetweenFailures) {
+            queue.fundPath(passingChange);
+            passAllRuns();
+        }
         failMacosJob(queue.fundPath("app"));
         queue.advanceTime(30_000);
         queue.fundPath(passingChange);

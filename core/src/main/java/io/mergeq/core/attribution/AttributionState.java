@@ -198,6 +198,12 @@ public final class AttributionState implements AttributionView {
                 && hasTimeBetween(timesMs, timeMs, timeMs + getShortIntervalMs());
     }
 
+    /** Returns whether a run of {@code job} has passed that was funded between the two times, which may be in either order. */
+    boolean hasJobPassBetween(String job, long timeMs, long otherTimeMs) {
+        NavigableSet<Long> timesMs = passFundingTimesMsByJob.get(job);
+        return timesMs != null && hasTimeBetween(timesMs, Math.min(timeMs, otherTimeMs), Math.max(timeMs, otherTimeMs));
+    }
+
     private static boolean hasTimeBetween(NavigableSet<Long> timesMs, long firstMs, long lastMs) {
         return !timesMs.subSet(firstMs, true, lastMs, true).isEmpty();
     }

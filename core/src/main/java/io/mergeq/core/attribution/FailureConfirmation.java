@@ -140,6 +140,7 @@ public final class FailureConfirmation {
                 && streamFailuresWithChange()
                         .anyMatch(second -> !second.equals(first)
                                 && second.hasSameJob(first)
+                                && !mayShareJobOutage(first, second)
                                 && (!second.getWorkerName().equals(first.getWorkerName()) || isOnlyWorker(first))
                                 && isTrustedWorker(second.getWorkerName(), baseline)
                                 && ((first.namedTargets().isEmpty()
@@ -166,6 +167,13 @@ public final class FailureConfirmation {
 
     private boolean wasFarmWorking(BuildFailure failure) {
         return state.attribution.wasFarmWorkingAt(failure.getJob(), failure.getStartedAtMs());
+    }
+
+    /** A short outage of one platform fails too few builds to be detected, so only a pass between the failures rules it out. */
+    private boolean mayShareJobOutage(BuildFailure first, BuildFailure second) {
+        String job = first.getJob();
+        return job != null
+                && !state.attribution.hasJobPassBetween(job, first.getStartedAtMs(), second.getStartedAtMs());
     }
 
     private boolean isAwaitingResult(Baseline baseline) {
