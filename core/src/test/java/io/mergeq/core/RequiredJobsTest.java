@@ -227,9 +227,9 @@ class RequiredJobsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"server, true, false", "other-app, false, false", "other-app, true, true"})
+    @CsvSource({"server, false, false", "server, true, false", "other-app, false, false", "other-app, true, true"})
     void onlyPassesOfTheFailedJobRuleOutAnOutage(
-            String passingChange, boolean passesBetweenFailures, boolean expectsFailure) {
+            String passingChange, boolean macosPassesBetween, boolean expectsFailure) {
         openSession("macos-2", 1, "macos");
         queue.submitChange("other-app", "app/other");
         queue.fundPath("server");
@@ -241,8 +241,8 @@ class RequiredJobsTest {
         queue.advanceTime(15_000);
         failMacosJob(queue.fundPath("app"));
         queue.advanceTime(15_000);
-        if (passesBetweenFailures) {
-            queue.fundPath(passingChange);
+        if (macosPassesBetween) {
+            queue.fundPath("other-app");
             passAllRuns();
         }
         failMacosJob(queue.fundPath("app"));
