@@ -46,7 +46,7 @@ open. The times are those of the next `submit --wait`, one run each, on 6 cores 
 | With the detector of b8ee2d6 | 25 s | 28 s |
 | The latter with a healthy proxy and a hook of 45 s, which ran once | 54 s | 58 s |
 
-`StalledRemoteTest` covers stalls in the handshake and in the pack, slow transfers, hooks and the user's timeouts.
+`StalledRemoteIT` covers stalls in the handshake and in the pack, slow transfers, hooks and the user's timeouts.
 
 ## Limits that remain
 

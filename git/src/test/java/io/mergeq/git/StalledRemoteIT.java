@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class StalledRemoteTest {
+class StalledRemoteIT {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
     private static final String STALL_MESSAGE = "received nothing from the remote for 2 s";
     private static final int FILE_BYTES = 200_000;
@@ -44,7 +44,7 @@ class StalledRemoteTest {
     private FaultyProxy proxy;
     private Git git;
 
-    StalledRemoteTest(@TempDir Path directory) throws IOException {
+    StalledRemoteIT(@TempDir Path directory) throws IOException {
         this.directory = directory;
         remote = new TestRemote(directory);
         byte[] content = new byte[FILE_BYTES];
