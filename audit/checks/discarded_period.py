@@ -56,12 +56,13 @@ def remove_discarded_period(record: Record) -> Record:
     restored_events, new_events = record.event_logs[0][:event_count], record.event_logs[0][event_count:]
     restored_changes = {event["change"] for event in restored_events if event["type"] == "change_accepted"}
     new_sessions = {event["session"] for event in new_events if event["type"] == "session_opened"}
+    restored_finishes = [event for event in restored_events if event["type"] in ("build_finished", "job_finished")]
     discarded_builds = {
         line["build"]
         for lines in record.activity.values()
         for line in lines
         if line["type"] == "build_started" and line["session"] not in new_sessions
-    } - {event["build"] for event in restored_events if event["type"] == "build_finished"}
+    } - {event.get("run", event["build"]) for event in restored_finishes}
     old_deliveries = {
         f"{transport} before the restore": deliveries[:event_count]
         for transport, deliveries in record.restore["deliveries"].items()

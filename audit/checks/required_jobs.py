@@ -3,8 +3,9 @@
 from fnmatch import fnmatchcase
 from itertools import pairwise
 
-from audit.checks.history import History
+from audit.checks.history import History, list_runs
 from audit.checks.promises import Cases, Promise
+from audit.checks.repository import select_files
 from audit.record import Json, list_problem_kinds
 
 
@@ -16,6 +17,18 @@ def select_applicable_jobs(jobs: list[Json], targets: list[str]) -> list[Json]:
     return list(filter(is_applicable, jobs)) or jobs
 
 
+def find_discarded_job_workers(history: History, commit: Json) -> dict[str | None, str | None]:
+    """Returns the worker on which each job passed on commit's files, for a build that the restored log lacks."""
+    record, targets = history.full_record, history.accepted[commit["change"]]["targets"]
+    workers = {run["build"]: run["worker"] for name, lines in record.activity.items() for run in list_runs(name, lines)}
+    return {
+        execution["job"]: workers.get(execution["build"])
+        for execution in record.executions
+        if (execution["change"], execution["exit_status"]) == (commit["change"], 0)
+        and select_files(execution["files"], targets) == select_files(commit["files"], targets)
+    }
+
+
 def check_landed_jobs(history: History) -> Cases:
     """check_commits requires that each of these executions passed on the landed files."""
     job_names = {execution["build"]: execution["job"] for execution in history.record.executions}
@@ -23,6 +36,8 @@ def check_landed_jobs(history: History) -> Cases:
         if (change := commit["change"]) in history.landed:
             slots = history.list_deciding_slots(history.landed[change].get("build", ""))
             workers = {job_names.get(slot): history.slot_funded[slot].get("worker") for slot in slots}
+            if change in history.reconciled_changes:
+                workers = find_discarded_job_workers(history, commit)
             for job in select_applicable_jobs(parent["jobs"], history.accepted[change]["targets"]):
                 labels = history.record.worker_labels.get(workers.get(job["name"]) or "")
                 has_run = labels is not None and set(job.get("labels", [])).issubset(labels)

@@ -38,7 +38,8 @@ def check_epochs(history: History) -> Cases:
     for event in new_sessions.values():
         is_stale = event["worker"] == restore["stale_worker"] and event["time_s"] < restore["stale_worker_stop_time"]
         yield Promise.EPOCH, not is_stale, event
-    new_builds = {event["build"]: event for event in new_events if event["type"] == "build_funded"}
+    fundings = [event for event in new_events if event["type"] in ("build_funded", "job_started")]
+    new_builds = {event.get("run", event["build"]): event for event in fundings}
     first_funding_s = min(map(history.get_delivery_time, new_builds.values()), default=0)
     delay_s = first_funding_s - restore["stop_time"]
     min_delay_s = record.settings["lease_duration"] + record.settings["lease_margin"]

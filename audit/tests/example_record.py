@@ -244,6 +244,10 @@ def create_restored_record() -> Record:
         "stale_worker": "w",
         "stale_worker_stop_time": 85,
     }
+    record.worker_labels = {"w": ["arm"]}
+    record.mainline[0]["jobs"] = [{"name": "arm", "labels": ["arm"]}]
+    for execution in record.executions:
+        execution["job"] = "arm"
     del record.changes["d"]
     for change in record.changes.values():
         for build in change["builds"]:

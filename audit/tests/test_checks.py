@@ -310,6 +310,12 @@ RESTORED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
         edit_request("read_old_cursor", operation="read_new_cursor"),
     ],
     # The other promises still apply before the backup and after the restore.
+    Promise.REQUIRED_JOBS: [
+        edit_execution(job=""),
+        edit_execution(exit_status=1),
+        edit_execution(files=[]),
+        lambda record: record.worker_labels.update(w=["linux"]),
+    ],
     Promise.DURABLE: [
         edit_response("submit", id="lost"),
         lambda record: record.requests.append(create_request(80, "submit", "lost", 200, id="lost")),
