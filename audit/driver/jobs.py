@@ -11,6 +11,7 @@ from random import Random
 from audit.driver.cluster import PAST_LEASE_S, WORKERS
 from audit.driver.collection import read_activity
 from audit.driver.context import Context
+from audit.driver.required_jobs import configure_required_jobs
 from audit.driver.worker_faults import record_outage
 
 MAX_JOBS = 4
@@ -19,13 +20,15 @@ JOB_TIMEOUT_S = 180
 START_DELAYS_S = {(0,): 5, (0, 0): 2, (0, 10): 1, (12,): 1, (): 1}
 
 
-def configure_launcher(context: Context) -> None:
+def configure_launcher(context: Context, *platforms: str) -> None:
     """Leaves one slot on each permanent worker, because their free slots are used first."""
     cluster, ticket_file = context.cluster, context.directory / "tickets"
     ticket_file.touch()
-    context.record.max_jobs = MAX_JOBS
-    command = f'echo "$MERGEQ_TICKET" >>{shlex.quote(str(ticket_file))}'
+    context.record.max_jobs = MAX_JOBS * max(1, len(platforms))
+    command = f'echo "$MERGEQ_TICKET/$MERGEQ_LABELS" >>{shlex.quote(str(ticket_file))}'
     launcher = {"format": "mergeq-launcher/1", "command": command, "max_jobs": MAX_JOBS, "start_timeout": "10s"}
+    if platforms:
+        launcher["platforms"] = platforms
     cluster.run_cluster_command("add-worker", "--ci", "ci")
     for name in cluster.coordinators:
         (cluster.directory / name / "launcher.yaml").write_text(json.dumps(launcher))
@@ -33,20 +36,29 @@ def configure_launcher(context: Context) -> None:
         path.write_text(re.sub(r"slots: \d+", "slots: 1", path.read_text()))
 
 
-def run_job(context: Context, name: str, ticket: str, delay_s: float, timeout_s: float) -> None:
+def configure_platforms(context: Context) -> None:
+    configure_required_jobs(context)
+    configure_launcher(context, "linux", "arm")
+
+
+def run_job(context: Context, name: str, launch: str, delay_s: float, timeout_s: float) -> None:
     if context.run_ended.wait(delay_s):
         return
+    ticket, label = launch.rsplit("/", 1)
     cluster, url = context.cluster, f"https://ci.invalid/{name}"
     job = {"name": name, "ticket": ticket, "url": url, "is_interrupted": timeout_s < JOB_TIMEOUT_S}
     arguments: list[object] = ["job", "--config", cluster.directory / "workers/ci/worker.yaml", "--url", url]
     arguments += ["--data-dir", cluster.directory / name / "data", "--idle-timeout", "3s", "--max-age", "20s"]
+    arguments += ["--label", label] if context.record.worker_labels else []
     cluster.start_process(name, arguments, MERGEQ_TICKET=ticket)
     exit_status = cluster.wait_for_exit(name, timeout_s)
     context.record.jobs.append({**job, "exit_status": exit_status})
-    if job["is_interrupted"] and exit_status is None:
-        kill_time, lines = time.time(), read_activity(cluster.directory / name / "data")
-        for worker in {line["worker"] for line in lines if line["type"] == "worker_started"}:
-            context.record.worker_outages.append({"worker": worker, "start": kill_time, "end": kill_time})
+    exit_time, lines = time.time(), read_activity(cluster.directory / name / "data")
+    for worker in {line["worker"] for line in lines if line["type"] == "worker_started"}:
+        if context.record.worker_labels:
+            context.record.worker_labels[worker] = [label]
+        if job["is_interrupted"] and exit_status is None:
+            context.record.worker_outages.append({"worker": worker, "start": exit_time, "end": exit_time})
 
 
 def run_ci_system(context: Context, random: Random) -> None:
@@ -54,10 +66,10 @@ def run_ci_system(context: Context, random: Random) -> None:
     futures, names = [], (f"job-{index}" for index in count(1))
     with ThreadPoolExecutor(64) as executor, (context.directory / "tickets").open() as tickets:
         while not context.run_ended.wait(0.1):
-            for ticket in tickets.read().split():
+            for launch in tickets.read().split():
                 for delay_s in random.choices(list(START_DELAYS_S), list(START_DELAYS_S.values()))[0]:
                     timeout_s = random.uniform(1, 10) if random.random() < 0.15 else JOB_TIMEOUT_S
-                    futures.append(executor.submit(run_job, context, next(names), ticket, delay_s, timeout_s))
+                    futures.append(executor.submit(run_job, context, next(names), launch, delay_s, timeout_s))
     for future in futures:
         future.result()
 

@@ -19,6 +19,7 @@ from audit.driver.network import Network, create_routes
 from audit.driver.pull_requests import KINDS
 from audit.driver.remote import Remote
 from audit.driver.restore import (
+    create_backups,
     read_from_cursors,
     reset_controls,
     restart_stale_worker,
@@ -128,7 +129,7 @@ def run_cluster(options: Options, scenario: Scenario, record: Record) -> None:
         stack.callback(cluster.stop_all_nodes)
         cluster.start_nodes(*cluster.coordinators, *WORKERS)
         wait_for_coordinators(context)
-        run_epochs = run_with_restore if options.scenario == "restore" else run_single_epoch
+        run_epochs = run_with_restore if create_backups in scenario.extra_tasks else run_single_epoch
         run_epochs(context, options, scenario)
         collect_event_logs(context)
 

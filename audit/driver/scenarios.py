@@ -11,7 +11,7 @@ from audit.driver.coordinator_faults import COORDINATOR_FAULTS, LEADER_FAULTS, M
 from audit.driver.credential_load import remove_user, reuse_signed_out_sessions
 from audit.driver.git_load import submit_branches, submit_invalid_graphs
 from audit.driver.incidents import BUILD_FAULTS, submit_with_incidents
-from audit.driver.jobs import TOKEN_FAULTS, configure_launcher, run_ci_system
+from audit.driver.jobs import TOKEN_FAULTS, configure_launcher, configure_platforms, run_ci_system
 from audit.driver.limit_load import LIMIT_SETTINGS, repeat_accepted_submissions, submit_bursts, submit_large_changes
 from audit.driver.link_faults import LINK_FAULTS
 from audit.driver.membership_faults import DEAD_COORDINATOR_FAULTS, MEMBERSHIP_CHANGES
@@ -162,14 +162,33 @@ def create_scenarios(mode: str) -> dict[str, Scenario]:
             has_code_host=True,
             is_shadow=True,
         )
+        job_clients: list[Task] = [*COMMON_CLIENTS, *[submit_branches] * 2, submit_platform_defects]
         scenarios["required-jobs"] = Scenario(
-            [*COMMON_CLIENTS, *[submit_branches] * 2, submit_platform_defects],
+            job_clients,
             {
                 "coordinators": [*LEADER_FAULTS, *PUSH_FAULTS],
                 "workers": [*WORKER_FAULTS, stop_platform],
                 "remote": [require_job_temporarily],
             },
             configure_cluster=configure_required_jobs,
+        )
+        scenarios["restore-with-jobs"] = Scenario(
+            job_clients,
+            {"coordinators": LEADER_FAULTS, "remote": [require_job_temporarily]},
+            extra_tasks=[create_backups],
+            min_load_s=45,
+            configure_cluster=configure_required_jobs,
+        )
+        scenarios["incidents-with-jobs"] = Scenario(
+            job_clients,
+            {"coordinators": [*LEADER_FAULTS, MEMBERSHIP_CHANGES[-1]], "workers": BUILD_FAULTS},
+            configure_cluster=configure_required_jobs,
+        )
+        scenarios["ci-platforms"] = Scenario(
+            job_clients,
+            {"coordinators": LEADER_FAULTS, "remote": [require_job_temporarily, *REMOTE_FAULTS]},
+            configure_cluster=configure_platforms,
+            services=[run_ci_system],
         )
     else:
         scenarios["link-faults"] = Scenario(clients, {"coordinators": LINK_FAULTS}, has_proxies=True)
