@@ -49,11 +49,25 @@ def check_control_effects(history: History) -> Cases:
         yield promise, next_event is None or next_event["type"] == end_type, (start, next_event)
 
 
+def list_expected_codes(history: History, request: Json) -> list[str | None]:
+    """A recovery since the last applied control makes the version of a repetition stale."""
+    code = EXPECTED_CODES[request["operation"]]
+    if request["operation"] != "repeated_control":
+        return [code]
+    control_times = (event["time_s"] for event in history.select_events(*CONTROL_TYPES))
+    last_control_s = max((time_s for time_s in control_times if time_s < request["start"]), default=0)
+    for opening, _ in history.recovery_placeholders:
+        if last_control_s < opening["time_s"] < request["end"]:
+            is_concurrent = history.get_delivery_time(opening) > request["start"]
+            return [code, "stale_control"] if is_concurrent else ["stale_control"]
+    return [code]
+
+
 def check_control_versions(history: History) -> Cases:
     """check_control_order requires that none of these requests has an effect."""
     for request in history.select_requests(*EXPECTED_CODES):
         if 0 < request["status"] < 429:
-            is_expected = request["response"].get("code") == EXPECTED_CODES[request["operation"]]
+            is_expected = request["response"].get("code") in list_expected_codes(history, request)
             yield Promise.CONTROL_VERSION, is_expected, request
 
 

@@ -210,6 +210,7 @@ def create_recovered_record() -> Record:
     """A recovery starts an epoch at 71 s, while a check runs. Cursors then jump by 1,000."""
     record = create_record()
     record.recovery_times = [70]
+    record.requests.append(create_request(75, "repeated_control", "", 409, code="stale_control"))
     check = {"head": "(mainline)", "kind": "mainline_check", "assumes_landed": [], "assumes_not_landed": []}
     check.update(targets=["t"], worker="v")
     old_events = [

@@ -263,6 +263,10 @@ JOBS_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
     Promise.QUARANTINE: [insert_event(24.5, "worker_quarantined", worker="u/lint")],
 }
 RECOVERED_RECORD_MUTATIONS: dict[Promise, list[Mutation]] = {
+    Promise.CONTROL_VERSION: [
+        edit_request("repeated_control", status=200, response={}),
+        edit_request("repeated_control", start=68, end=69),
+    ],
     Promise.RECOVERY_EPOCH: [
         edit_event(71, type="unknown"),
         edit_event(83, type="unknown"),
