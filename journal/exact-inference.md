@@ -51,6 +51,34 @@ So large groups are not exact: about 1 in 130 of these errs by over 0.05. `Group
 - **Learning how conflicts depend on the time between two submissions,** in five bins by expectation maximization: -0.5% (1.3) on 152
   seeds of `mixed`, and +0.2% (0.4) on 80 of `peak`. The commit "Learn how conflicts depend on the time between submissions" has it.
 
+## Two errors of attribution
+
+Without holds, 5 of 40 seeds of `intermittent` had a p99 of over 110 minutes. In a trace of one, the model was certain of an intermittent defect in one
+sound change after another. One of them was in 42 passed builds, while the defective change was in about 20 and explained nearly the same failures.
+
+**The costs of the failures left out intermittent defects.** A state that had explained nothing yet was therefore charged a flake for each failure, and was pruned
+beside a state in which an early change had an intermittent defect. The later, true cause then had nothing left to explain. The table counts the groups that erred by over 0.3,
+against 1,500 states with the exact dual, on four seeds each.
+
+| Costs | `intermittent`, 1,683 groups | `mixed`, 1,261 | `peak`, 982 |
+| --- | --- | --- | --- |
+| Without intermittent defects | 35 | 4 | 0 |
+| One constraint per intermittent defect, with log 2 for each of its failures (kept) | 0 | 0 | 0 |
+| The exact dual, which also constrains each subset of those failures | 0 | 0 | 0 |
+
+**A change that landed stopped explaining failures.** Those that its intermittent defect, or its conflict with a failed change, had caused then moved to its dependents.
+It now remains a cause for the builds that were funded before it landed.
+
+| `intermittent`, 40 seeds from 8,001 | p99 without holds | False rejections | p99 with holds from ages 6 and 3 | False rejections |
+| --- | --- | --- | --- | --- |
+| Before | 72.3 | 0.084% | 66.3 | 0.069% |
+| The costs | 60.0 | 0.083% | 58.0 | 0.077% |
+| Landed causes | 68.9 | 0.036% | 65.7 | 0.037% |
+| Both (kept) | 61.2 | 0.041% | 60.2 | 0.044% |
+
+The second fix halves the false rejections, but 29 instead of 27 intermittent defects land per run. Both errors had survived the fit, which had lowered the
+age of holds instead. The first guess was that those ages were the whole problem.
+
 ## Hints
 
 A hint multiplies the odds of its change's causes by the learned ratio of the hints' precision to the base rate. A group with hints is

@@ -76,7 +76,7 @@ on `root-edits` to 171 minutes. These variants ran on seeds from 8,001. Each cel
 
 | Variant | `bot-waves`, 30 seeds | `root-edits`, 18 | `intermittent`, 80 | `mixed`, 120 |
 | --- | --- | --- | --- | --- |
-| As released | 102 | 155 | 173 | 69 |
+| Ages 3.69 and 2.06 | 102 | 155 | 173 | 69 |
 | Hold blocking suspects from age 6 instead of 3.7 | +1.0% (0.4), 67 | +0.3% (0.9), 84 | | +1.0% (0.6), 67 |
 | Hold them from 1.5 times the median latency | +2.3% (1.1), 97 | +0.3% (0.9), 84 | | |
 | Wait only for suspects, which can fail a change whose prerequisite then lands | 0.0% (0.3), 86 | | +0.4% (1.6), 134 | |
@@ -85,4 +85,28 @@ on `root-edits` to 171 minutes. These variants ran on seeds from 8,001. Each cel
 None lowers p99, so none was kept. The last one is sound and shortens failures by 15 to 20%, but needs each change's suspects in the replicated state.
 
 On those seeds of `intermittent`, no hold of probable intermittent defects gave +5.7% (3.1), and holds from age 1.3 gave -1.3% (2.0). Holds from age 3
-gave -0.3% (2.3) and halved the time to fail. That looks better than today's 2.06, and tied on 108 seeds of `mixed` (+0.4%, 0.8). It was not applied, because it was not compared on the other profiles.
+gave -0.3% (2.3) and halved the time to fail. That looks better than the fitted 2.06, and tied on 108 seeds of `mixed` (+0.4%, 0.8).
+
+## Later holds
+
+The ages are now 6 for a blocking suspect and 3 for an intermittent defect. Early holds of intermittent defects had been compensating for
+[an error in the posterior](exact-inference.md#two-errors-of-attribution). These variants ran before its fix, on seeds from 8,001, with cells as above.
+
+| Variant | `intermittent`, 40 seeds | `bot-waves`, 20 | `root-edits`, 20 |
+| --- | --- | --- | --- |
+| Ages 3.69 and 2.06 | 168 | 95 | 187 |
+| Ages 4.8 and 3 | | +0.8% (0.5), 67 | -2.4% (2.1), 102 |
+| Ages 6 and 3 (kept) | +2.2% (3.4), 82 | +0.8% (0.5), 67 | -2.1% (2.0), 85 |
+| Ages 6 and 4 | +2.8% (3.7), 60 | | |
+| No holds | +11.5% (5.3), 61 | +0.8% (0.5), 67 | -2.1% (2.0), 85 |
+| No blocking hold before 1.2 times the start of the latencies' tail | | 0.0% (0.0), 94 | -2.2% (1.7), 141 |
+| None if a result is due within half a build | | +0.5% (0.2), 101 | +0.4% (0.3), 188 |
+| None if 1.5 or more dependents are expected to fail | +11.8% (4.2), 70 | +0.5% (0.3), 67 | -2.1% (2.0), 85 |
+| An intermittent defect is held only if it blocks a passed change | +7.8% (3.7), 140 | | |
+
+Each hold of a suspect caused four to seven holds of failing changes, which is why only rarer holds shortened the time to fail. Further holds from age 2.4,
+where few dependents are expected to fail, seemed to be free. They changed p99 by +0.6% (0.4) and the maximum by +3.5% (0.8) in
+[392 pairs of runs](policy-fit.md#constants-outside-the-fit).
+
+With all of these changes, the p95 time to fail on the evaluation seeds fell from 171 to 85 minutes on `root-edits`, from 116 to 66 on `bot-waves` and from 176 to 62 on
+`intermittent`, whose maximum latency fell from 145 to 72. The chain of holds is still possible in a queue whose latency exceeds six builds.

@@ -79,6 +79,36 @@ standard errors. None was kept, and their code is not in the history.
 Rollouts do not replace what the feature weights have learned, and cost 20 to 30% more CPU time. Keeping passes gave +3.0% (2.5) on 36 seeds
 of `intermittent`.
 
+## Constants outside the fit
+
+`peak` and `low-budget` missed their goals by under 1%. In traces of `peak` and `stacks`, a defect was often found late because the failure of an included dependency
+had cancelled its first probe. Effects of this size were too costly to measure one at a time. Each workload therefore ran twice: with one of two values of every factor,
+drawn at random, and with the opposite values. That estimates all factors from the same pairs.
+
+The workloads were `peak`, `low-budget`, `layered`, `stacks`, `mixed`, `opaque` and `prerequisites`, on seeds from 8,101. Cells give the change in p99, with each pair's
+difference clipped at 15%.
+
+| Factor | 392 pairs | 314 further pairs | Kept |
+| --- | --- | --- | --- |
+| A failure may wait for informative builds until 1.2 instead of 0.8 times the median latency | -1.2% (0.4) | | |
+| Until the start of the tail, instead of 1.2 times the median | | -0.3% (0.4) | Yes |
+| Either limit times 1.15 instead of 0.92 | | -0.5% (0.4) | No |
+| A probe counts 15% of a dependency's risk as the risk of its own cancellation | -0.4% (0.4) | -0.6% (0.4) | Yes |
+| A minimum ready probability of 0.007 instead of 0.06 (it was 0.02) | -0.6% (0.4) | -0.4% (0.4) | Yes |
+| [Landed changes as causes](exact-inference.md#two-errors-of-attribution) | 0.0% (0.4) | -0.7% (0.4) | Yes |
+| Early holds where few dependents are expected to fail | +0.6% (0.4) | | No |
+| Evaluating a head after a drift of 0.04 instead of 0.1 | -0.6% (0.4) | -0.1% (0.4) | No |
+| Seven further constants, of which five ran again | Within 0.5% | Within 0.3% | No |
+
+Only the first row is significant by itself. On about 12 seeds each of eleven other loads, the kept set changed p99 by -4.9% to +2.0%, with no significant loss.
+A limit of 1.38 times the median instead cost 2.6% (0.8) at 300 changes an hour.
+
+The evaluation seeds then ran once, with these changes, both fixes of the posterior and the [later holds](held-suspects.md#later-holds). p99 fell from 55.2 to 53.7 on `mixed`,
+from 52.3 to 51.5 on `peak`, from 75.2 to 74.7 on `low-budget` and from 67.2 to 58.6 on `intermittent`. It rose from 86.1 to 87.3 on `root-edits`, from 66.2 to 67.4 on `hot-burst`,
+from 66.8 to 68.6 on `late-outage`, from 67.7 to 69.9 on `incidents` and from 100.2 to 102.5 on `hot-overload`. Latency there reaches the former age of a hold, so the later holds may be the
+cause, but that was not separated from noise. `stacks` went from 53.0 to 53.05, against a goal of 53. The row with varying durations now uses a `duration_variation` of 0.4
+and a `min_flake_fraction` of 0.1 for both releases; its earlier settings were not recorded.
+
 ## What remains
 
 - The real graphs gain far less than `mixed`. Their changes affect 50 to 130 targets, so builds are long, 3 to 5% of them flake, and the
