@@ -233,9 +233,11 @@ final class CandidateStream {
 
     /** A build that replaces one on a silent worker is worth at least an idle slot. */
     private double applyReplacementFloor(double value, boolean isReplacement) {
-        return isReplacement
-                ? Bounds.max(value, Math.nextUp(context.parameters().minSlotPrice()))
-                : value;
+        if (!isReplacement) {
+            return value;
+        }
+        int budget = context.queue().getLedger().getBudget();
+        return Bounds.max(value, Math.nextUp(ValueAllocator.getPriceFloor(budget, context.queue(), context.parameters())));
     }
 
     private boolean isCovered(CandidatePath path) {

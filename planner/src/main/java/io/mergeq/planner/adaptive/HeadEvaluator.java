@@ -56,7 +56,7 @@ final class HeadEvaluator {
         this.model = model;
 
         this.cancellingCount = cancellingCount;
-        this.allocator = new ValueAllocator(context.parameters());
+        this.allocator = new ValueAllocator(context.queue(), context.parameters());
         this.verdicts = new VerdictAdvisor(context);
         this.nowMs = context.queue().getTimeMs();
     }

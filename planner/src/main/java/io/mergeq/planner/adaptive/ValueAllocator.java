@@ -1,5 +1,6 @@
 package io.mergeq.planner.adaptive;
 
+import io.mergeq.core.QueueView;
 import io.mergeq.core.command.Command;
 import io.mergeq.core.ledger.Build;
 import io.mergeq.core.ledger.SlotLedger;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Each {@code evaluator} brings an outdated head up to date, through {@link #updateHead}.
  */
 final class ValueAllocator {
+    // Beyond both of these numbers of charged slots, the price's floor grows. See journal/large-budgets.md.
+    private static final int FLAT_PRICE_SLOT_COUNT = 800;
+    private static final int FLAT_PRICE_SLOTS_PER_CHANGE = 2;
 
+    private final QueueView queue;
     private final PlannerParameters parameters;
     private final CandidateHeap<HeadEntry> candidates = new CandidateHeap<>();
 
@@ -34,7 +39,8 @@ final class ValueAllocator {
     private JobAdmission admission = new JobAdmission(List.of(), List.of(), List.of());
     private double meanLogPrice;
 
-    ValueAllocator(PlannerParameters parameters) {
+    ValueAllocator(QueueView queue, PlannerParameters parameters) {
+        this.queue = queue;
         this.parameters = parameters;
     }
 
@@ -127,6 +133,13 @@ final class ValueAllocator {
         return Math.max(1, ledger.getFreeSlotCount() + ledger.countChargedSlots());
     }
 
+    /** Returns the least price of a slot while {@code chargedCount} are charged. */
+    static double getPriceFloor(int chargedCount, QueueView queue, PlannerParameters parameters) {
+        double flatPriceCount = Math.max(FLAT_PRICE_SLOT_COUNT, FLAT_PRICE_SLOTS_PER_CHANGE * queue.getPendingChanges().size());
+        double ratio = Math.max(1, chargedCount / flatPriceCount);
+        return Math.min(parameters.maxSlotPrice(), parameters.minSlotPrice() * ratio * ratio * ratio);
+    }
+
     /** Returns the first head of {@code heap} if its up-to-date priority exceeds {@code threshold}. */
     private static @Nullable Head findBestAbove(
             CandidateHeap<HeadEntry> heap, double threshold, Consumer<Head> evaluator) {
@@ -143,7 +156,7 @@ final class ValueAllocator {
 
     private double getPrice(int freeCount, int capacity) {
         double reserve = parameters.reserveShare() * capacity;
-        double minPrice = parameters.minSlotPrice();
+        double minPrice = getPriceFloor(capacity - freeCount, queue, parameters);
         if (freeCount >= reserve) {
             return minPrice;
         }

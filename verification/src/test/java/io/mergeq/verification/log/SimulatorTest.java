@@ -123,6 +123,20 @@ class SimulatorTest {
     }
 
     @Test
+    void leavesSlotsOfAnExcessiveBudgetFree() {
+        Workload workload = WorkloadGenerator.generateWorkload(
+                Profile.PEAK
+                        .getDescription()
+                        .withValue(LoadParameter.HOURS, 0.75)
+                        .withValue(LoadParameter.BUDGET, 8_000),
+                1);
+
+        assertThat(Simulator.runWorkload(workload, queue -> Policy.DEFAULT.createPlanner(queue, List.of()))
+                        .maxActiveBuilds())
+                .isBetween(800, 7_000);
+    }
+
+    @Test
     void toleratesLongIdlePeriods() {
         Workload workload = createWorkload(createChange("a", 0), createChange("b", 1_000_000));
 
