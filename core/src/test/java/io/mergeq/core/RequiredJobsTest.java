@@ -270,6 +270,21 @@ class RequiredJobsTest {
     }
 
     @Test
+    void newEpochCanCancelABuildOfADeferredFailure() {
+        openSession("macos-2", 1, "macos");
+        failMacosJob(queue.fundPath("app"));
+        failMacosJob(queue.fundPath("app"));
+        BuildSpec retry = queue.fundPath("app");
+        queue.failChange("app");
+        assertThat(queue.getView().findPendingChange(APP).isFailureDeferred()).isTrue();
+
+        queue.applyCommand(new Command.StartEpoch(1L << 40, 1_000));
+
+        assertThat(queue.applyCommand(new Command.PreemptBuild(retry.id())))
+                .hasAtLeastOneElementOfType(QueueEvent.BuildCancelRequested.class);
+    }
+
+    @Test
     void quarantineThatWasPlannedBeforeTheJobsIsRejected() {
         queue.assertRejected(
                 new AttributionCommand.QuarantineWorker("macos-1", new BuildId(1), List.of("app/ui"), APP, null),

@@ -96,6 +96,11 @@ public final class BuildManager {
             runs.repeatRun(build);
             return;
         }
+        if (build.hasJobs() && state.ledger.findSession(SessionId.PREVIOUS_EPOCH) != null) {
+            // A new epoch cancels every build. This one has no slot of its own, so no closed session would end it.
+            requestCancel(build, CancelReason.PREEMPTED);
+            return;
+        }
         boolean isCheck = build.getKind() == BuildKind.MAINLINE_CHECK;
         if (isCheck && state.rulesVersion < RulesVersion.V3) {
             throw new CommandRejectedException(INVALID_PATH, "build " + id + " checks the mainline");
