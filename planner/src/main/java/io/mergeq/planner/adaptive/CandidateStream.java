@@ -236,8 +236,9 @@ final class CandidateStream {
         if (!isReplacement) {
             return value;
         }
-        int budget = context.queue().getLedger().getBudget();
-        return Bounds.max(value, Math.nextUp(ValueAllocator.getPriceFloor(budget, context.queue(), context.parameters())));
+        int capacity = ValueAllocator.getCapacity(context.queue().getLedger());
+        return Bounds.max(
+                value, Math.nextUp(ValueAllocator.getPriceFloor(capacity, context.queue(), context.parameters())));
     }
 
     private boolean isCovered(CandidatePath path) {

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each {@code evaluator} brings an outdated head up to date, through {@link #updateHead}.
  */
 final class ValueAllocator {
-    // Beyond both of these numbers of charged slots, the price's floor grows. See journal/large-budgets.md.
+    // Beyond both of these limits, the price's floor grows. See journal/large-budgets.md.
     private static final int FLAT_PRICE_SLOT_COUNT = 800;
-    private static final int FLAT_PRICE_SLOTS_PER_CHANGE = 2;
+    private static final int FLAT_PRICE_BUILDS_PER_CHANGE = 2;
 
     private final QueueView queue;
     private final PlannerParameters parameters;
@@ -135,9 +135,15 @@ final class ValueAllocator {
 
     /** Returns the least price of a slot while {@code chargedCount} are charged. */
     static double getPriceFloor(int chargedCount, QueueView queue, PlannerParameters parameters) {
-        double flatPriceCount = Math.max(FLAT_PRICE_SLOT_COUNT, FLAT_PRICE_SLOTS_PER_CHANGE * queue.getPendingChanges().size());
+        int jobCount = Math.max(1, queue.getLedger().getJobs().getRequiredJobs().size());
+        double flatPriceCount = Math.max(
+                FLAT_PRICE_SLOT_COUNT,
+                FLAT_PRICE_BUILDS_PER_CHANGE
+                        * jobCount
+                        * queue.getPendingChanges().size());
         double ratio = Math.max(1, chargedCount / flatPriceCount);
-        return Math.min(parameters.maxSlotPrice(), parameters.minSlotPrice() * ratio * ratio * ratio);
+        // A confirming probe is worth maxSlotPrice, and must exceed the floor.
+        return Math.min(Math.nextDown(parameters.maxSlotPrice()), parameters.minSlotPrice() * ratio * ratio * ratio);
     }
 
     /** Returns the first head of {@code heap} if its up-to-date priority exceeds {@code threshold}. */
