@@ -88,14 +88,16 @@ final class DeadWorkerCommand extends ScenarioCommand {
                     .filter(startMs -> startMs <= lost.cancelledAtMs)
                     .max()
                     .orElse(0);
-            long delayMs = buildsByHead.getOrDefault(lost.funding.head(), List.of()).stream()
+            List<BuildEvents> headBuilds = buildsByHead.getOrDefault(lost.funding.head(), List.of());
+            long delayMs = headBuilds.stream()
                     .filter(build -> isReplacement(build, lost))
                     .mapToLong(build -> startTimesMs.getOrDefault(build.funding.build(), Long.MAX_VALUE) - killedAtMs)
                     .min()
                     .orElse(Long.MAX_VALUE);
             if (delayMs <= GOAL_MS) {
                 delaysMs.add(delayMs);
-            } else if (!isObsolete(lost.funding, log, killedAtMs + GOAL_MS)) {
+            } else if (!isObsolete(lost.funding, log, killedAtMs + GOAL_MS)
+                    && headBuilds.stream().noneMatch(build -> hasDecidedHead(build, lost, log))) {
                 lateCount++;
             }
         }
@@ -117,6 +119,12 @@ final class DeadWorkerCommand extends ScenarioCommand {
                 && build.releasedCursor > lost.cancelCursor
                 && Collections.disjoint(build.funding.assumesLanded(), lost.funding.assumesNotLanded())
                 && Collections.disjoint(build.funding.assumesNotLanded(), lost.funding.assumesLanded());
+    }
+
+    /** Returns whether {@code build} failed before {@code lost} was cancelled, and its head's verdict only awaited a confirmation. */
+    private static boolean hasDecidedHead(BuildEvents build, BuildEvents lost, EventIndex log) {
+        return build.releasedCursor < lost.cancelCursor
+                && log.getChange(lost.funding.head()).hasFailedOn(build.funding.build());
     }
 
     /** Returns whether the head of {@code path} is final, or one of its assumptions is refuted, at {@code timeMs}. */

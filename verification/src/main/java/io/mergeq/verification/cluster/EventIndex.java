@@ -38,6 +38,13 @@ public final class EventIndex {
         public ChangeState getStateAt(long timeMs) {
             return verdict != null && getTimeMs(verdict) <= timeMs ? state : ChangeState.PENDING;
         }
+
+        /** Returns whether the change failed, with {@code build} as the evidence. */
+        public boolean hasFailedOn(String build) {
+            return verdict != null
+                    && verdict.event() instanceof LogEvent.ChangeFailed failed
+                    && build.equals(failed.build());
+        }
     }
 
     /** The events of what holds one slot: a build, or the run of one of its jobs. */
