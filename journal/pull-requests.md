@@ -64,3 +64,7 @@ one at a time, and the status was written before the merge. These now overlap or
 
 In a 25 s sample of processes at a load of 50, the leader's 7 pushes took 0.75 s on average, its fetches 0.04 s and its ref listings 0.02 s. Removing one of a
 landing's three git reads would therefore gain little. The cause of the tail was not isolated, and no run on a quiet machine exists.
+
+Release 0.4 had a p99 of 6.3 s in one early run, and of 10.9, 13.3 and 23.5 s in three later ones on a busier machine. Gitea's request log of the last shows pushes of 0.8 s
+at p50 and up to 6.8 s. The engineers' pushes took as long, and every kind of write had a tail of seconds, so the tail is in Gitea. Whether the more frequent statuses
+(3 per landed pull request) lengthen it was not isolated.
