@@ -27,4 +27,4 @@ Not built: a high value for replacements at any budget, which would displace bet
 ## The fault test
 
 With the cube, 2,359 paths ran elsewhere within 11.6 s, and one did not. A hedge of that path had already failed, and the change's failure awaited its confirmation, during which the
-state machine accepts no planned build. The check predates that rule. It now exempts a path only if the verdict cites a build that had failed before the path's build was cancelled.
+state machine accepts no planned build. The check predates that rule. It now exempts a path only if the change's last deferral, and the failure that its verdict cites, both precede the cancellation. A second reader had found the latter condition alone too broad.

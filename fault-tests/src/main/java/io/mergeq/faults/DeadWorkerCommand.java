@@ -124,6 +124,7 @@ final class DeadWorkerCommand extends ScenarioCommand {
     /** Returns whether {@code build} failed before {@code lost} was cancelled, and its head's verdict only awaited a confirmation. */
     private static boolean hasDecidedHead(BuildEvents build, BuildEvents lost, EventIndex log) {
         return build.releasedCursor < lost.cancelCursor
+                && log.getChange(lost.funding.head()).lastDeferralCursor < lost.cancelCursor
                 && log.getChange(lost.funding.head()).hasFailedOn(build.funding.build());
     }
 

@@ -30,6 +30,7 @@ public final class EventIndex {
     public static final class ChangeEvents {
         long acceptedCursor = NEVER;
         long finalCursor = NEVER;
+        public long lastDeferralCursor = NEVER;
         ChangeState state = ChangeState.PENDING;
 
         @Nullable
@@ -118,6 +119,9 @@ public final class EventIndex {
                     changes.computeIfAbsent(accepted.change(), id -> new ChangeEvents()).acceptedCursor = lastCursor;
                     getCursors(ChangeState.PENDING).add(lastCursor);
                 })
+                .addHandler(
+                        LogEvent.FailureDeferred.class,
+                        deferred -> getChange(deferred.change()).lastDeferralCursor = lastCursor)
                 .addHandler(LogEvent.ChangeLanded.class, landed -> resolveChange(landed.change(), ChangeState.LANDED))
                 .addHandler(LogEvent.ChangeFailed.class, failed -> resolveChange(failed.change(), ChangeState.FAILED))
                 .addHandler(
