@@ -20,7 +20,9 @@ MIN_STAGE_S = 3
 def apply_rotation_step(context: Context, random: Random, step: str) -> None:
     """A fault follows the first restart, while the coordinators are one step apart."""
     cluster, copy = context.cluster, context.directory / f"rotation-{time.time_ns()}"
-    shutil.copytree(cluster.directory, copy, ignore=shutil.ignore_patterns("data", "*.pid"))
+    # The directory of an earlier rotation's revoked worker has no worker.yaml, which the command would refuse.
+    ignore = shutil.ignore_patterns("data", "*.pid", *context.record.revocation_times)
+    shutil.copytree(cluster.directory, copy, ignore=ignore)
     cluster.run_checked_command("cluster", "rotate-token", step, "--data-dir", copy)
 
     def restart_with_new_file(name: str) -> None:
