@@ -453,3 +453,57 @@ In the rehearsal, a coordinator shared its one core with 25 workers and was demo
 - Required jobs on CI launchers, in an upgrade or after a restore; a mainline check per job; `mergeq disconnect`; the rotation of the code host's secrets.
 - GitHub, hints, the web page, and sessions across a restore.
 - `fault-tests/run` other than `load`, the planted bugs, and the models.
+
+## Audit of every scenario
+
+A seventh model, which wrote none of mergeq, ran every scenario in every mode on one commit. It added three scenarios that combine required jobs with other
+features: `restore-with-jobs`, `ci-platforms`, and `incidents-with-jobs`, which includes `cluster recover`.
+
+### Findings
+
+| Observation | At fault | Resolution |
+| --- | --- | --- |
+| The previous audit's status 500 during SIGTERM | System | `e7888115` closes the connections first. No client saw it again, but two stopping coordinators logged a `RejectedExecutionException` |
+| A build with required jobs survived `cluster recover`. Its jobs ran again after the old leases, and its change landed on it. The state machine had rejected its cancellation, because its change had a deferred failure | System | `257c9cdf`, which is later than the final audit. A unit test covers it, and the auditor read it |
+| In `upgrade-from-0.2`, 36 changes were pending 180 s after the load. The queue was empty 48 s later | System: [see below](#the-backlog-after-an-upgrade) | Open |
+| In `membership`, all three coordinators that a `mergeq submit --wait` knew were replaced within a minute. Its change failed, but the command waited until the driver's timeout of 600 s. The run aborted, so its record was not checked | System: by inference, the command keeps the addresses that it read at start | Open |
+| After a restore, 39 job runs seemed to have no execution, and three changes that were pushed after the backup seemed to have no jobs | Checker: it knew only builds across a restore | `bb611918`. It now also checks job runs against the epoch |
+| A control whose version was read before a recovery got `stale_control`, and so did its repetition. A new epoch does that by design | Checker and document | `37fa66e2` requires that answer, and `87779fec` documents it |
+| A second rotation in one run aborted on a worker directory without `worker.yaml`, which the first had left | Driver | It omits that directory. The same seed then passed |
+
+### The backlog after an upgrade
+
+No verdict was wrong. The run also reports violations of P1, build states and pins, because it read those 36 changes before their verdicts.
+
+- The backlog reached 264 changes. While the leader isolates a change that the hook declines, hardly anything lands, and a failover restarts the bisection.
+  With mixed versions, three such changes took 96 s, and 27 of the 28 pushes of one minute were abandoned. After the upgrade, one took 38 s and eight pushes of its own.
+- The last two minutes went to held suspects and their dependents: 76 changes failed and 5 landed, with 127 more holds and 624 builds.
+- The run used 4.6 of its 6 cores on average, and the fault simulation and its compilation shared them at idle priority. The run was not repeated, so the effect of that is unknown.
+
+This scenario also missed the limit once in the previous audit, so `e471bd9c` did not remove every cause.
+
+### Runs
+
+Each cluster had six cores and `-XX:TieredStopAtLevel=1`. The final audit ran four at once. In its second half, one or two more shared those 24 cores.
+S is simulated mode, and G is git mode. A record marked * failed for a fault of the checker, and passes the corrected one.
+
+| Commit | Seed | Passed | Failed |
+| --- | --- | --- | --- |
+| `0729cc28` | 41 | `crashes`, `partitions`, `five-coordinators`, `membership`, `ci-jobs` and `limits` G | |
+| `524b8267` | 41 | `upgrade-from-0.2`, `incidents` and `urgency` S, `ci-platforms` G | `restore-with-jobs` G* |
+| `2dd888f6` | 41 | | `incidents-with-jobs` G (surviving build) |
+| `2dd888f6` | 42 | `ci-platforms` G | |
+| `d18f1dcf`, the final audit | 57 | 27 of the 31 pairs of scenario and mode; then `rotation` S with the corrected driver | `upgrade-from-0.2` G (backlog), `membership` S (`--wait`), `incidents-with-jobs` G*, `rotation` S (driver) |
+| `87779fec` | 57 | `restore-with-jobs` G | |
+
+The final audit's 30 checked records have 702 faults, 569,507 requests and 32,179 changes, and exercise all 89 properties.
+On that commit, the fault simulation passed seeds 5,700,001 to 5,700,300 without options, with `--git` and with `--jobs`.
+
+### Not exercised
+
+- Except for the last row, the code after `d18f1dcf`: the fix `257c9cdf`, and the planner's price floor in `14ad51b0` and `4f177db1`.
+- Required jobs in an upgrade, with pull requests or under partitions; `invalid_job_file`; pull requests across a restore, recovery or upgrade.
+- `mergeq disconnect`, the rotation of the code host's secrets, sign-in through the code host, and problems other than `job_without_worker`.
+- Force-pushes to the mainline, build timeouts, submodules, LFS, hints, GitHub and the web page.
+- TLS, separate machines, power loss, full or corrupt disks, and the JVM's optimizing compiler.
+- `fault-tests/run`, the planted bugs, and the models.
