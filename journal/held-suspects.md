@@ -110,3 +110,10 @@ where few dependents are expected to fail, seemed to be free. They changed p99 b
 
 With all of these changes, the p95 time to fail on the evaluation seeds fell from 171 to 85 minutes on `root-edits`, from 116 to 66 on `bot-waves` and from 176 to 62 on
 `intermittent`, whose maximum latency fell from 145 to 72. The chain of holds is still possible in a queue whose latency exceeds six builds.
+
+## A hold can reverse a conflict
+
+`fault-tests/run git` failed once in one run, on 1 of its planted conflicts. Worker faults had lost every build of the earlier change for 46 s. The later change failed twice with it and passed
+without it, so the planner took the earlier one for defective and held it. The later one landed, and the earlier one then failed on the real conflict. No promise was broken.
+
+The test is unchanged, and the fault is open. The candidate fix is to hold a blocking suspect only after a build without the waiting change has failed. It needs the paired evaluation.
