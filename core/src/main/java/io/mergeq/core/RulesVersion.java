@@ -18,7 +18,10 @@ public final class RulesVersion {
     /** The rules of release 0.4. */
     public static final int V3 = 3;
 
-    public static final int LATEST = V3;
+    /** The rules of release 0.5. */
+    public static final int V4 = 4;
+
+    public static final int LATEST = V4;
 
     private RulesVersion() {}
 
