@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Starts a coordinator on data that a release wrote, which must never be regenerated. Each archive has a Raft directory
  * with a snapshot and later entries, a backup of the same state, and that release's responses. The "killed" archives were left by
- * SIGKILL under load: in format 1 by release 0.2.0, and in format 2 by release 0.3.0, during an outage and on a mainline that a
- * push had broken. The others are from an idle release 0.1.0.
+ * SIGKILL under load: in format 1 by release 0.2.0; in format 2 by release 0.3.0, during an outage and on a mainline that a
+ * push had broken; and in format 3 by release 0.4.0, with stacks, moves and required jobs. The others are from an idle release 0.1.0.
  */
 class ReleasedDataTest {
     @TempDir
@@ -44,7 +44,11 @@ class ReleasedDataTest {
         "format-2/killed-simulated, false",
         "format-2/killed-simulated, true",
         "format-2/killed-git, false",
-        "format-2/killed-git, true"
+        "format-2/killed-git, true",
+        "format-3/killed-simulated, false",
+        "format-3/killed-simulated, true",
+        "format-3/killed-git, false",
+        "format-3/killed-git, true"
     })
     void servesWhatTheReleaseServed(String mode, boolean restoresBackup) throws IOException {
         extractArchive(Path.of("src/test/resources/storage", mode + "-cluster.zip"));
