@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
-import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -84,19 +83,20 @@ public final class YamlSection {
     }
 
     private static Node parseYaml(Path file, Reader input, LoaderOptions options) {
+        Node root;
         try {
-            Node root = new Composer(new UntaggedParser(input, options), new Resolver(), options).getSingleNode();
-            if (root == null) {
-                throw new ConfigException(file + ": the file is empty");
-            }
-            return root;
+            root = new Composer(new UntaggedParser(input, options), new Resolver(), options).getSingleNode();
         } catch (MarkedYAMLException e) {
             throw new ConfigException(
                     file + ":" + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
-        } catch (YAMLException | NumberFormatException e) {
-            // The scanner parses an escape with eight digits as a signed integer.
+        } catch (RuntimeException e) {
+            // The library also throws IllegalArgumentException, as for an escape out of range or a tag with a space.
             throw new ConfigException(file + ": invalid YAML: " + e.getMessage(), e);
         }
+        if (root == null) {
+            throw new ConfigException(file + ": the file is empty");
+        }
+        return root;
     }
 
     public <T> Optional<T> findValue(String key, Function<String, T> parser) {

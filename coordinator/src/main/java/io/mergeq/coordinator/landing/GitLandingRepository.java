@@ -10,18 +10,25 @@ import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.AtomicPushCheck;
+import io.mergeq.git.landing.HookCheck;
 import io.mergeq.git.landing.IntentOutcome;
 import io.mergeq.git.landing.IntentPusher;
 import io.mergeq.git.landing.JobFile;
 import io.mergeq.git.landing.LandingOptions;
 import io.mergeq.git.landing.MainlineInspector;
 import io.mergeq.git.landing.RemoteIdentity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lands on a real remote, through a mirror. */
 public sealed class GitLandingRepository implements LandingRepository permits ShadowLandingRepository {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GitLandingRepository.class);
+
     private final Mirror mirror;
+    private final HookCheck hookCheck;
     private final MainlineInspector inspector;
     private final LandingOptions options;
     private final IntentPusher pusher;
@@ -30,6 +37,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
 
     GitLandingRepository(Mirror mirror, MainlineInspector inspector, LandingOptions options) {
         this.mirror = mirror;
+        this.hookCheck = new HookCheck(mirror, options.commits());
         this.inspector = inspector;
         this.options = options;
         this.jobFile = new JobFile(mirror.getGit(), inspector.getJobTargets());
@@ -87,6 +95,41 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
             mirror.recordMainline(intent.getTipCommit());
         }
         return outcome;
+    }
+
+    @Override
+    public boolean canCreateCommit(String tip, List<Submission> otherChanges, long commitTimeS) throws GitException {
+        mirror.fetchMainline();
+        if (otherChanges.isEmpty()) {
+            hookCheck.writeProbe(tip, commitTimeS, /* addsFile= */ true);
+            return true;
+        }
+        return !createProbes(tip, otherChanges, commitTimeS).isEmpty();
+    }
+
+    @Override
+    public boolean isDeclinedUnlike(LandingIntent intent, List<Submission> otherChanges) throws GitException {
+        List<String> probes = createProbes(intent.baseCommit(), otherChanges, intent.commitTimeS());
+        return !probes.isEmpty()
+                && hookCheck.isDeclinedUnlike(intent, pusher.readRefs().branchRef(), probes);
+    }
+
+    /** Returns the commit on {@code tip} of each of {@code changes} that has one. */
+    private List<String> createProbes(String tip, List<Submission> changes, long commitTimeS) {
+        List<String> probes = new ArrayList<>();
+        for (Submission change : changes) {
+            try {
+                List<String> commits =
+                        createCommits(tip, List.of(change), commitTimeS).commits();
+                countCoveredCommits(tip, commits, List.of(change));
+                findGraphErrors(tip, commits, List.of(change));
+                countCommitsBeforeJobEdit(tip, commits);
+                probes.addAll(commits);
+            } catch (GitException | RuntimeException e) {
+                LOGGER.debug("Change {} is no probe", change.spec().id(), e);
+            }
+        }
+        return probes;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.mergeq.coordinator.landing;
 
 import com.google.common.collect.Range;
+import io.mergeq.coordinator.landing.FailureIsolation.Evidence;
 import io.mergeq.core.command.MainlineCommand;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineBreakage;
@@ -50,11 +51,12 @@ public final class Lander {
     private final LandingRepository repository;
     private final MainlineRecorder recorder;
     private final MemberSelector selector;
+    private final LandingDiagnosis diagnosis;
     private final InstantSource clock;
     private final Duration minPushInterval;
     private final LandingCheck check;
     private final Supplier<String> intentIds;
-    private final PushBisection bisection = new PushBisection();
+    private final FailureIsolation isolation = new FailureIsolation();
 
     private Instant polledAt = Instant.EPOCH;
     /** No landing starts in this interval. Its lower bound ends the delay if the clock steps back. */
@@ -91,7 +93,8 @@ public final class Lander {
             Supplier<String> intentIds) {
         this.queue = queue;
         this.repository = repository;
-        this.selector = new MemberSelector(queue, repository, bisection);
+        this.selector = new MemberSelector(queue, repository);
+        this.diagnosis = new LandingDiagnosis(queue, repository, isolation);
         this.recorder = new MainlineRecorder(queue, repository);
         this.clock = clock;
         this.minPushInterval = minPushInterval;
@@ -105,17 +108,20 @@ public final class Lander {
         try {
             LandingIntent intent = state.intent();
             return intent != null ? finishIntent(intent, state) : prepareLanding(state);
-        } catch (IOException e) {
-            reportRemoteError(state, Objects.requireNonNullElse(e.getMessage(), e.toString()));
+        } catch (IOException | RuntimeException e) {
+            reportRemoteError(state, LandingDiagnosis.describeError(e));
             return StepResult.BACK_OFF;
         }
     }
 
     private StepResult prepareLanding(LandingState state) throws IOException {
         requestDueRecheck(state.breakage());
+        isolation.retainChanges(id -> queue.readState((view, submissions) -> view.findUndecidedChange(id) != null));
         Instant now = clock.instant();
         if (landingDelay.contains(now)) {
-            return state.remoteError() == null ? StepResult.WAIT_FOR_EVENT : StepResult.BACK_OFF;
+            return Objects.equals(state.remoteError(), isolation.describeProblem())
+                    ? StepResult.WAIT_FOR_EVENT
+                    : StepResult.BACK_OFF;
         }
         if (state.changes().isEmpty()
                 && state.remoteError() == null
@@ -139,7 +145,7 @@ public final class Lander {
                 reportRemoteError(state, null);
                 return StepResult.WAIT_FOR_EVENT;
             }
-            beginLanding(tip, bisection.selectChanges(changes));
+            return beginLanding(state, tip, isolation.selectChanges(changes));
         }
         return StepResult.CONTINUE;
     }
@@ -149,13 +155,38 @@ public final class Lander {
         landingDelay = Range.closedOpen(now, now.plus(delay));
     }
 
-    private void beginLanding(String tip, List<Submission> changes) throws GitException {
+    private StepResult beginLanding(LandingState state, String tip, List<Submission> changes) throws GitException {
         long commitTimeS = clock.instant().getEpochSecond();
-        List<LandingIntent.Member> members = selector.selectMembers(tip, changes, commitTimeS);
+        List<LandingIntent.Member> members;
+        try {
+            members = selector.selectMembers(tip, changes, commitTimeS);
+        } catch (GitException | RuntimeException | StackOverflowError e) {
+            String message = "its commit could not be created: " + LandingDiagnosis.describeError(e);
+            List<ChangeId> ids =
+                    changes.stream().map(change -> change.spec().id()).toList();
+            return handleFailure(state, tip, ids, message, diagnosis.diagnosePreparation(tip, ids, commitTimeS));
+        }
         if (!members.isEmpty()) {
             checkedIntent = new LandingIntent(intentIds.get(), tip, repository.readFence(), commitTimeS, members);
             queue.executeCommand(new MainlineCommand.BeginLanding(checkedIntent));
         }
+        return StepResult.CONTINUE;
+    }
+
+    private StepResult handleFailure(
+            LandingState state, String tip, List<ChangeId> changes, String message, Evidence evidence) {
+        if (isolation.recordFailure(changes, message, evidence, clock.instant())) {
+            selector.rejectChange(changes.get(0), tip, FailureReason.PUSH_REJECTED, message);
+            return StepResult.RESOLVED;
+        }
+        if (changes.size() > 1 && evidence == Evidence.DECLINED) {
+            return StepResult.CONTINUE;
+        }
+        reportRemoteError(state, changes.size() == 1 ? isolation.describeProblem() : message);
+        return isolation.hasOtherChanges(
+                        queue.readState(LandingState::readState).changes())
+                ? StepResult.CONTINUE
+                : StepResult.BACK_OFF;
     }
 
     private IntentOutcome decideIntent(LandingIntent intent, LandingState state) throws IOException {
@@ -177,32 +208,23 @@ public final class Lander {
             int pushCount = outcome.kind() == IntentOutcome.Kind.LANDED ? 1 : PUSHES_PER_REFUSAL;
             delayLanding(minPushInterval.multipliedBy(pushCount));
         }
-        reportRemoteError(state, outcome.kind() == IntentOutcome.Kind.REMOTE_ERROR ? outcome.message() : null);
         List<ChangeId> changes = intent.getChanges();
         if (outcome.kind() == IntentOutcome.Kind.LANDED) {
+            isolation.recordLanding(changes);
+            reportRemoteError(state, isolation.describeProblem());
             queue.executeCommand(new MainlineCommand.CompleteLanding(intent.id()));
             if (isOwnIntent) {
                 recorder.synchronizeJobs(state, intent.getTipCommit());
             }
-            bisection.recordResolution(changes);
             return StepResult.RESOLVED;
         }
         queue.executeCommand(new MainlineCommand.AbandonLanding(intent.id(), outcome.message()));
         if (outcome.kind() == IntentOutcome.Kind.ABANDONED) {
+            reportRemoteError(state, isolation.describeProblem());
             return StepResult.CONTINUE;
         }
-        bisection.recordFailedPush(changes);
-        if (outcome.kind() == IntentOutcome.Kind.REMOTE_ERROR) {
-            return StepResult.BACK_OFF;
-        }
-        if (changes.size() == 1) {
-            if (!bisection.recordDecline(changes.get(0))) {
-                return StepResult.BACK_OFF;
-            }
-            selector.rejectChange(changes.get(0), intent.baseCommit(), FailureReason.PUSH_REJECTED, outcome.message());
-            return StepResult.RESOLVED;
-        }
-        return StepResult.CONTINUE;
+        return handleFailure(
+                state, intent.baseCommit(), changes, outcome.message(), diagnosis.diagnosePush(intent, outcome));
     }
 
     private void requestDueRecheck(@Nullable MainlineBreakage breakage) {

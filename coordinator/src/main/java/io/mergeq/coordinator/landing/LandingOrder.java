@@ -17,15 +17,25 @@ final class LandingOrder {
         List<Submission> remaining = new ArrayList<>();
         for (Submission change : changes) {
             ChangeSpec spec = change.spec();
-            if (omittedIds.contains(spec.id())
-                    || omitted.stream()
-                            .anyMatch(other -> other.id().equals(spec.parent())
-                                    || !other.getSharedTargets(spec).isEmpty())) {
+            if (omittedIds.contains(spec.id()) || omitted.stream().anyMatch(other -> dependsOn(spec, other))) {
                 omitted.add(spec);
             } else {
                 remaining.add(change);
             }
         }
         return remaining;
+    }
+
+    /** Returns whether {@code change} depends on none of the elements that precede it in {@code changes}. */
+    static boolean isIndependent(Submission change, List<Submission> changes) {
+        return changes.stream()
+                .map(Submission::spec)
+                .takeWhile(other -> !other.id().equals(change.spec().id()))
+                .noneMatch(other -> dependsOn(change.spec(), other));
+    }
+
+    private static boolean dependsOn(ChangeSpec change, ChangeSpec earlierChange) {
+        return earlierChange.id().equals(change.parent())
+                || !earlierChange.getSharedTargets(change).isEmpty();
     }
 }

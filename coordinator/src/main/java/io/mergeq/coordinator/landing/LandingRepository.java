@@ -49,6 +49,19 @@ public interface LandingRepository {
     /** Pushes {@code intent}, whose members are {@code changes}, and abandons it if that fails. */
     IntentOutcome finishIntent(LandingIntent intent, List<Submission> changes) throws GitException;
 
+    /**
+     * Returns whether the commit of one of {@code otherChanges} can be created on {@code tip}, or without any an empty one. It
+     * tells an error of one change from an error of the remote or of this machine.
+     */
+    default boolean canCreateCommit(String tip, List<Submission> otherChanges, long commitTimeS) throws GitException {
+        return false;
+    }
+
+    /** Returns whether the remote declines the abandoned {@code intent}, but would accept one of {@code otherChanges}. */
+    default boolean isDeclinedUnlike(LandingIntent intent, List<Submission> otherChanges) throws GitException {
+        return false;
+    }
+
     /** Abandons {@code intent} unless it has already landed. */
     IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException;
 

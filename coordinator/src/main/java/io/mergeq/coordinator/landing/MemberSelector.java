@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Creates the commits of an intent, and keeps out of it each change whose commit is not what its builds tested. */
-record MemberSelector(LandingQueue queue, LandingRepository repository, PushBisection bisection) {
+record MemberSelector(LandingQueue queue, LandingRepository repository) {
     /** Returns a prefix of {@code changes}. If that is empty, it has failed a change or requested new builds of one. */
     List<LandingIntent.Member> selectMembers(String tip, List<Submission> changes, long commitTimeS)
             throws GitException {
@@ -92,7 +92,6 @@ record MemberSelector(LandingQueue queue, LandingRepository repository, PushBise
 
     void rejectChange(ChangeId change, String tip, FailureReason reason, String message) {
         queue.executeCommand(new MainlineCommand.RejectChange(change, tip, reason, message));
-        bisection.recordResolution(List.of(change));
     }
 
     private boolean canWidenTargets() {

@@ -5,20 +5,14 @@ import io.mergeq.core.queue.Submission;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Finds the change that makes a push fail, by pushing ever fewer of its members. A new leader starts it again. */
+/** Finds the change that makes an attempt to land fail, by trying ever fewer of its members. */
 final class PushBisection {
-    /** One refusal may be a transient fault of the hook. */
-    private static final int REQUIRED_DECLINE_COUNT = 3;
-
     /** The unresolved members of the latest failed push. They stay suspects while a direct push has them built again. */
     private final Set<ChangeId> suspectIds = new HashSet<>();
-
-    private @Nullable ChangeId declinedChange;
-    private int declineCount;
 
     /** Returns the first half of the suspects among {@code landableChanges}, or what precedes them if they depend on it. */
     List<Submission> selectChanges(List<Submission> landableChanges) {
@@ -38,7 +32,7 @@ final class PushBisection {
         return suspects.isEmpty() ? prefix.subList(0, suspectIndexes[0]) : suspects;
     }
 
-    /** Records that {@code changes} landed or failed. */
+    /** Records that {@code changes} landed or were isolated. */
     void recordResolution(List<ChangeId> changes) {
         changes.forEach(suspectIds::remove);
     }
@@ -48,10 +42,7 @@ final class PushBisection {
         suspectIds.addAll(changes);
     }
 
-    /** Records that a hook declined {@code change} alone, and returns whether that is confirmed. */
-    boolean recordDecline(ChangeId change) {
-        declineCount = change.equals(declinedChange) ? declineCount + 1 : 1;
-        declinedChange = change;
-        return declineCount >= REQUIRED_DECLINE_COUNT;
+    void retainSuspects(Predicate<ChangeId> isUndecided) {
+        suspectIds.removeIf(isUndecided.negate());
     }
 }

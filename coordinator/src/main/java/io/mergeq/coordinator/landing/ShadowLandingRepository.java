@@ -77,6 +77,12 @@ public final class ShadowLandingRepository extends GitLandingRepository {
         return new IntentOutcome(IntentOutcome.Kind.LANDED, "");
     }
 
+    /** Only the next merge has a commit, so no other change is evidence. */
+    @Override
+    public boolean canCreateCommit(String tip, List<Submission> otherChanges, long commitTimeS) {
+        return false;
+    }
+
     /** An intent from before shadow mode may have been pushed. */
     @Override
     public IntentOutcome abandonIntent(LandingIntent intent, String reason) throws GitException {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobFileTest {
     private static final String JOBS = "format: mergeq-jobs/1\njobs:\n  - {name: test, command: make}\n";
@@ -66,9 +67,10 @@ class JobFileTest {
         queue.assertFailed("edit", FailureReason.INVALID_JOB_FILE, expectedText);
     }
 
-    @Test
-    void failsChangeWhoseFileHasAnEscapeOutOfRange() throws IOException {
-        submitJobs(JOBS + "  - {name: lint, command: \"\\UFFFFFFFF\"}\n");
+    @ParameterizedTest
+    @ValueSource(strings = {"\"\\UFFFFFFFF\"", "!!str%20 make"})
+    void failsChangeWhoseFileMakesTheYamlLibraryThrow(String command) throws IOException {
+        submitJobs(JOBS + "  - {name: lint, command: " + command + "}\n");
         queue.runBuilds("edit");
         queue.runLander();
 

@@ -48,7 +48,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -70,10 +72,12 @@ final class LandingFixture implements LandingQueue {
     final InMemoryChangeHistory history = new InMemoryChangeHistory();
     final QueueStateMachine machine;
 
-    /** These two apply from the next start of a leader. */
+    /** These three apply from the next start of a leader. */
     LandingOptions options = LandingOptions.DEFAULT;
 
     LandingCheck check = LandingCheck.NONE;
+
+    UnaryOperator<LandingRepository> repositoryDecorator = UnaryOperator.identity();
 
     boolean hasOldWorker;
     private final Path directory;
@@ -132,11 +136,12 @@ final class LandingFixture implements LandingQueue {
         AtomicLong timeS = new AtomicLong(1_800_000_000);
         lander = new Lander(
                 this,
-                mirror,
-                new MainlineInspector(mirror, analyzer),
+                repositoryDecorator.apply(
+                        new GitLandingRepository(mirror, new MainlineInspector(mirror, analyzer), options)),
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()),
-                options,
-                check);
+                options.minPushInterval(),
+                check,
+                () -> UUID.randomUUID().toString());
     }
 
     /** Submits a branch named {@code id} that writes one file. */

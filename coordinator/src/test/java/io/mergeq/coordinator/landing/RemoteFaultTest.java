@@ -8,6 +8,7 @@ import io.mergeq.git.testing.GitHttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,7 +159,10 @@ class RemoteFaultTest {
 
     private void assertRecovers() throws IOException {
         queue.runLander();
-        queue.assertLanded(IDS);
+        // Only d is independent of the others, so it may pass a change that the remote refused.
+        List<String> landedIds = queue.remote.listLandedChangeIds();
+        assertThat(landedIds).containsExactlyInAnyOrder(IDS).containsSubsequence("a", "b", "c", "e");
+        queue.assertLanded(landedIds.toArray(String[]::new));
         assertThat(queue.getMainline().getRemoteError()).isNull();
     }
 }

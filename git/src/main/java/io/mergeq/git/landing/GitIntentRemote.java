@@ -37,13 +37,20 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
 
     @Override
     public Optional<FailedPush> pushLanding(LandingIntent intent, String branchRef) throws GitException {
-        GitResult push = pushFence(
-                intent,
-                writeFence(intent, "landed"),
-                List.of(
-                        "--atomic",
-                        "--force-with-lease=" + branchRef + ":" + intent.baseCommit(),
-                        intent.getTipCommit() + ":" + branchRef));
+        GitResult push;
+        try {
+            push = pushFence(
+                    intent,
+                    writeFence(intent, "landed"),
+                    List.of(
+                            "--atomic",
+                            "--force-with-lease=" + branchRef + ":" + intent.baseCommit(),
+                            intent.getTipCommit() + ":" + branchRef));
+        } catch (GitException e) {
+            // A push can time out for its content, so the intent is abandoned instead of repeated.
+            return Optional.of(
+                    () -> new IntentOutcome(IntentOutcome.Kind.REMOTE_ERROR, String.valueOf(e.getMessage())));
+        }
         return push.exitStatus() == 0 ? Optional.empty() : Optional.of(() -> findCause(intent, branchRef, push));
     }
 
@@ -62,10 +69,14 @@ record GitIntentRemote(Mirror mirror, LandingOptions options) implements IntentR
         return fence.equals(writeFence(intent, "landed")) || fence.equals(writeFence(intent, "landed", 0));
     }
 
-    private IntentOutcome findCause(LandingIntent intent, String branchRef, GitResult push) throws GitException {
+    private IntentOutcome findCause(LandingIntent intent, String branchRef, GitResult push) {
         PushRefusal refusal = PushRefusal.fromPush(push, branchRef);
-        boolean declined = refusal.isDeclinedByHook()
-                && new HookCheck(mirror, options.commits()).isCausedByCommits(intent, branchRef, refusal);
+        boolean declined;
+        try {
+            declined = new HookCheck(mirror, options.commits()).isCausedByCommits(intent, branchRef, refusal);
+        } catch (GitException e) {
+            declined = false;
+        }
         return new IntentOutcome(
                 declined ? IntentOutcome.Kind.DECLINED : IntentOutcome.Kind.REMOTE_ERROR, refusal.formatMessage());
     }

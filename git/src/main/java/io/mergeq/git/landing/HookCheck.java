@@ -13,13 +13,14 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Finds out whether a hook declined a landing for its commits, or declines every update of the branch.
+ * Finds out whether the remote declined a landing for its commits, or declines every update of the branch. Only a probe that it
+ * accepts shows the former, because a hook may use any words for either.
  *
  * <p>It pushes a probe commit that repeats the author and message of the tip. The probe changes nothing or, if a hook declines
  * that, adds one empty file. The same atomic push creates two refs that cannot both exist, so the remote runs its hooks and then
  * updates nothing.
  */
-final class HookCheck {
+public final class HookCheck {
     private static final String CONFLICTING_REF = "refs/mergeq/hook-check";
     private static final String PROBE_FILE = "mergeq-hook-check.txt";
 
@@ -35,44 +36,62 @@ final class HookCheck {
     private final Mirror mirror;
     private final CommitWriter writer;
 
-    HookCheck(Mirror mirror, CommitOptions options) {
+    public HookCheck(Mirror mirror, CommitOptions options) {
         this.writer = new CommitWriter(mirror, options);
         this.mirror = mirror;
     }
 
     /** Returns whether the commits of {@code intent} are known to be the cause of {@code refusal}. */
     boolean isCausedByCommits(LandingIntent intent, String branchRef, PushRefusal refusal) throws GitException {
-        String commit = writeProbe(intent, /* addsFile= */ false);
-        PushRefusal check = runHooks(commit, branchRef);
-        boolean suggestsOutage = namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit());
-        boolean needsAcceptedProbe = suggestsOutage || isSameRefusal(check, refusal);
-        if (needsAcceptedProbe && check.isDeclinedByHook()) {
-            commit = writeProbe(intent, /* addsFile= */ true);
-            check = runHooks(commit, branchRef);
+        for (boolean addsFile : List.of(false, true)) {
+            String probe = writeProbe(intent.baseCommit(), intent.commitTimeS(), addsFile);
+            if (isAccepted(runHooks(probe, branchRef), refusal)) {
+                return (refusal.isDeclinedByHook()
+                                && !namesGeneralCause(refusal, intent.baseCommit() + ".." + intent.getTipCommit()))
+                        || followsCommits(intent, branchRef, refusal, probe);
+            }
         }
-        if (!check.isRejectedByRemote() || namesGeneralCause(check, commit + "^!") || isSameRefusal(check, refusal)) {
-            return false;
-        }
-        if (!needsAcceptedProbe) {
-            return true;
-        }
-        // A rate limit would accept and decline pushes whatever their commits are.
-        boolean followsCommits = !check.isDeclinedByHook();
-        for (int index = 0; followsCommits && index < PUSHES_LANDING.size(); index++) {
-            followsCommits = PUSHES_LANDING.get(index)
-                    ? isSameRefusal(runHooks(intent.getTipCommit(), branchRef), refusal)
-                    : isSameRefusal(runHooks(commit, branchRef), check);
-        }
-        return followsCommits;
+        return false;
     }
 
-    private String writeProbe(LandingIntent intent, boolean addsFile) throws GitException {
+    /** Returns whether the remote always declines the commits of {@code intent}, and always accepts one of {@code probes}. */
+    public boolean isDeclinedUnlike(LandingIntent intent, String branchRef, List<String> probes) throws GitException {
+        PushRefusal refusal = runHooks(intent.getTipCommit(), branchRef);
+        for (String probe : probes) {
+            if (isAccepted(runHooks(probe, branchRef), refusal)) {
+                return followsCommits(intent, branchRef, refusal, probe);
+            }
+        }
+        return false;
+    }
+
+    /** A rate limit would accept and decline pushes whatever their commits are. */
+    private boolean followsCommits(LandingIntent intent, String branchRef, PushRefusal refusal, String probe)
+            throws GitException {
+        for (boolean pushesLanding : PUSHES_LANDING) {
+            PushRefusal result = runHooks(pushesLanding ? intent.getTipCommit() : probe, branchRef);
+            if (!(pushesLanding ? isSameRefusal(result, refusal) : isAccepted(result, refusal))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the push of a probe passed the step at which the landing got {@code refusal}. */
+    private static boolean isAccepted(PushRefusal probeResult, PushRefusal refusal) {
+        return probeResult.isRejectedByRemote()
+                && !probeResult.isDeclinedByHook()
+                && !probeResult.status().equals(refusal.status());
+    }
+
+    /** Writes a commit on {@code tipCommit} with its author and message. */
+    public String writeProbe(String tipCommit, long commitTimeS, boolean addsFile) throws GitException {
         Git git = mirror.getGit();
-        List<String> tip = git.runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", intent.baseCommit())
+        List<String> tip = git.runCommand("log", "-1", "-z", "--format=%T%x00%an <%ae>%x00%B", tipCommit)
                 .splitFields();
         String tree = addsFile ? addProbeFile(git, tip.get(0)) : tip.get(0);
-        String author = tip.get(1) + " " + intent.commitTimeS() + " +0000";
-        return writer.writeCommit(tree, List.of(intent.baseCommit()), author, intent.commitTimeS(), tip.get(2));
+        String author = tip.get(1) + " " + commitTimeS + " +0000";
+        return writer.writeCommit(tree, List.of(tipCommit), author, commitTimeS, tip.get(2));
     }
 
     /** Quoted names are ASCII, so one that is not UTF-8 keeps its bytes. */

@@ -1,5 +1,7 @@
 package io.mergeq.git.landing;
 
+import java.util.List;
+
 /** What the fencing ref decided about an intent. Unless {@code kind} is {@code LANDED}, no push of it can take effect. */
 public record IntentOutcome(Kind kind, String message) {
     /** The cause of the outcome. */
@@ -7,9 +9,14 @@ public record IntentOutcome(Kind kind, String message) {
         LANDED,
         /** The mainline moved, landing was paused, or another leader abandoned the intent. */
         ABANDONED,
-        /** A hook declined the commits, and did not decline a push without them in the same way. */
+        /** The remote declined the commits, and accepted a probe without them. */
         DECLINED,
         /** The push failed for a cause that is not known to lie in the commits. */
         REMOTE_ERROR
+    }
+
+    /** Returns whether {@code message} has a phrase that rate limits and outages use. */
+    public boolean suggestsOutage() {
+        return !new PushRefusal(message, List.of()).findGeneralCauses().isEmpty();
     }
 }

@@ -34,8 +34,13 @@ public final class IntentPusher {
         if (!refs.fence().equals(intent.expectedFence()) || !refs.tip().equals(intent.baseCommit())) {
             return abandonIntent(intent, "the remote changed");
         }
-        if (!remote.reproduceCommits(intent, changes)) {
-            return abandonIntent(intent, "its commits could not be reproduced");
+        try {
+            if (!remote.reproduceCommits(intent, changes)) {
+                return abandonIntent(intent, "its commits could not be reproduced");
+            }
+        } catch (GitException | RuntimeException e) {
+            // The error may lie in one member, which only a new intent can leave out.
+            return abandonIntent(intent, "its commits could not be reproduced: " + e.getMessage());
         }
         Optional<IntentRemote.FailedPush> failure = remote.pushLanding(intent, refs.branchRef());
         if (failure.isEmpty()) {

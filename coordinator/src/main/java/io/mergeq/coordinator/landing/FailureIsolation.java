@@ -1,0 +1,139 @@
+package io.mergeq.coordinator.landing;
+
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Narrows a failed attempt to land to one change, and keeps that change from delaying independent ones. An isolated change is
+ * retried alone, alternately with the others. It is the cause only if the same step succeeds for other content, either in a
+ * probe or in a landing that directly follows a retry. A new leader starts again.
+ */
+final class FailureIsolation {
+    /** One failure may be a transient fault. */
+    static final int REQUIRED_FAILURE_COUNT = 3;
+
+    /** How long the failures must continue after the first evidence, unless that is a hook's answer to the commits. */
+    private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(15);
+
+    /** A rate limit may decline one push and accept the next. */
+    private static final int LANDINGS_AGAINST_OUTAGE = 3;
+
+    /** What an attempt shows about its changes. */
+    enum Evidence {
+        /** The remote declined the commits, and accepted a probe. */
+        DECLINED,
+        /** The commit could not be created, although another one could. */
+        UNPREPARED,
+        NONE,
+        /** There is no evidence, and the message suggests an outage. */
+        OUTAGE
+    }
+
+    private static final class Attempts {
+        private String message = "";
+        private long attemptIndex;
+        private int laterLandingCount;
+        private int failureCount;
+        private Instant firstEvidenceAt = Instant.MAX;
+    }
+
+    private final PushBisection bisection = new PushBisection();
+    private final Map<ChangeId, Attempts> isolatedChanges = new LinkedHashMap<>();
+    private long attemptCount;
+    private boolean followsRetry;
+
+    /** Returns the changes of the next attempt. It is empty only if {@code landableChanges} is. */
+    List<Submission> selectChanges(List<Submission> landableChanges) {
+        List<Submission> others = omitIsolatedChanges(landableChanges);
+        Optional<Submission> retry = followsRetry && !others.isEmpty() ? Optional.empty() : findRetry(landableChanges);
+        return retry.map(List::of).orElseGet(() -> bisection.selectChanges(others));
+    }
+
+    /** Returns whether the latest failure was a retry, and some of {@code landableChanges} do not need that change. */
+    boolean hasOtherChanges(List<Submission> landableChanges) {
+        return followsRetry && !omitIsolatedChanges(landableChanges).isEmpty();
+    }
+
+    void recordLanding(List<ChangeId> changes) {
+        bisection.recordResolution(changes);
+        if (changes.stream().anyMatch(isolatedChanges::containsKey)) {
+            // Its failures had another cause, which the other isolated changes may share.
+            isolatedChanges.clear();
+        } else if (followsRetry) {
+            isolatedChanges.values().forEach(attempts -> attempts.laterLandingCount++);
+        }
+        followsRetry = false;
+    }
+
+    /** Records a failed attempt, and returns whether {@code changes} is a single change that is confirmed as the cause. */
+    boolean recordFailure(List<ChangeId> changes, String message, Evidence evidence, Instant now) {
+        followsRetry = changes.size() == 1 && isolatedChanges.containsKey(changes.get(0));
+        if (changes.size() > 1) {
+            bisection.recordFailedPush(changes);
+            return false;
+        }
+        bisection.recordResolution(changes);
+        if (!followsRetry) {
+            // The remote no longer accepts every other change.
+            isolatedChanges.values().forEach(attempts -> attempts.laterLandingCount = 0);
+        }
+        Attempts attempts = isolatedChanges.computeIfAbsent(changes.get(0), id -> new Attempts());
+        attempts.message = message;
+        attempts.attemptIndex = ++attemptCount;
+        boolean isCause = switch (evidence) {
+            case DECLINED, UNPREPARED -> true;
+            case NONE -> attempts.laterLandingCount > 0;
+            case OUTAGE -> attempts.laterLandingCount >= LANDINGS_AGAINST_OUTAGE;
+        };
+        attempts.failureCount = isCause ? attempts.failureCount + 1 : 0;
+        if (attempts.failureCount == 1) {
+            attempts.firstEvidenceAt = now;
+        }
+        return attempts.failureCount >= REQUIRED_FAILURE_COUNT
+                && (evidence == Evidence.DECLINED
+                        || Duration.between(attempts.firstEvidenceAt, now).compareTo(CONFIRMATION_INTERVAL) >= 0);
+    }
+
+    /** Returns a number that increases with each failure of a single change. */
+    long getAttemptCount() {
+        return attemptCount;
+    }
+
+    void retainChanges(Predicate<ChangeId> isUndecided) {
+        isolatedChanges.keySet().removeIf(isUndecided.negate());
+        bisection.retainSuspects(isUndecided);
+    }
+
+    /** Names the change that has been isolated longest, and its latest error. */
+    @Nullable
+    String describeProblem() {
+        return isolatedChanges.entrySet().stream()
+                .findFirst()
+                .map(entry -> "change " + entry.getKey() + " cannot land, and is retried until it lands, fails or is"
+                        + " cancelled: " + entry.getValue().message)
+                .orElse(null);
+    }
+
+    private List<Submission> omitIsolatedChanges(List<Submission> changes) {
+        return LandingOrder.omitChanges(changes, isolatedChanges.keySet());
+    }
+
+    /** Finds the isolated change that depends on no other change and was tried longest ago. */
+    private Optional<Submission> findRetry(List<Submission> landableChanges) {
+        return landableChanges.stream()
+                .filter(change -> isolatedChanges.containsKey(change.spec().id()))
+                .sorted(Comparator.comparingLong(
+                        change -> isolatedChanges.getOrDefault(change.spec().id(), new Attempts()).attemptIndex))
+                .filter(change -> LandingOrder.isIndependent(change, landableChanges))
+                .findFirst();
+    }
+}

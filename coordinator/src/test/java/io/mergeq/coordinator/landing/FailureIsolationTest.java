@@ -1,0 +1,169 @@
+package io.mergeq.coordinator.landing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.GitException;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One change cannot land, for a cause that the wording of its error does not show. */
+class FailureIsolationTest {
+    private static final String TRANSACTION_HOOK = """
+            [ $1 = prepared ] || exit 0
+            while read old new ref; do
+              if [ $ref = refs/heads/main ] && %s; then echo 'keys are forbidden'; exit 1; fi
+            done
+            """;
+
+    private final LandingFixture queue;
+
+    FailureIsolationTest(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "createCommits, git",
+        "createCommits, runtime",
+        "createCommits, stack",
+        "countCoveredCommits, git",
+        "findGraphErrors, runtime",
+        "countCommitsBeforeJobEdit, stack"
+    })
+    void failsOnlyTheChangeForWhichAStepThrows(String step, String errorKind) throws IOException {
+        Throwable error = switch (errorKind) {
+            case "git" -> new GitException("injected");
+            case "runtime" -> new IllegalStateException("injected");
+            default -> new StackOverflowError("injected");
+        };
+        injectError(error, (method, ids) -> method.equals(step) && ids.contains("bad"));
+        submitPassedChanges();
+        queue.runLander();
+
+        queue.assertLanded("before", "after");
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "injected");
+    }
+
+    @Test
+    void failsNothingWhileNoCommitCanBeCreated() throws IOException {
+        injectError(new GitException("no signing key"), (method, ids) -> method.contains("reateCommit"));
+        submitPassedChanges();
+        runSteps(60);
+
+        assertThat(queue.getView().getPendingChanges()).hasSize(3);
+        assertThat(queue.getMainline().getRemoteError()).contains("cannot land", "no signing key");
+    }
+
+    @Test
+    void reportsAnUncheckedExceptionThatConcernsNoChange() throws IOException {
+        injectError(new IllegalStateException("injected"), (method, ids) -> method.equals("readJobs"));
+        assertThat(queue.runStep()).isEqualTo(Lander.StepResult.BACK_OFF);
+        assertThat(queue.getMainline().getRemoteError()).contains("injected");
+    }
+
+    @Test
+    void failsAChangeThatATransactionHookDeclinesOnceAnotherHasLanded() throws IOException {
+        queue.remote.installHook(
+                "reference-transaction", TRANSACTION_HOOK.formatted("git cat-file -e $new:y/bad 2>/dev/null"));
+        queue.submitChange("bad", "y/bad", "1");
+        queue.runBuilds("bad");
+        runSteps(12);
+        assertThat(queue.getMainline().getRemoteError()).contains("change bad cannot land");
+
+        queue.submitChange("other", "x/other", "1");
+        queue.runBuilds("other");
+        queue.runLander();
+        queue.assertLanded("other");
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "aborted by hook");
+        assertThat(queue.getMainline().getRemoteError()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reference-transaction", "update"})
+    void failsNothingInAFreezeWhoseMessageQuotesTheCommit(String hook) throws IOException {
+        queue.remote.installHook(
+                hook,
+                hook.equals("update")
+                        ? "[ $1 != refs/heads/main ] || { git log -1 --format=%s --name-only $3; exit 1; }"
+                        : TRANSACTION_HOOK.formatted("git log -1 --format=%s $new"));
+        submitPassedChanges();
+        runSteps(30);
+        assertThat(queue.getView().getPendingChanges()).hasSize(3);
+
+        queue.remote.installHook(hook, "");
+        queue.runLander();
+        assertThat(queue.remote.listLandedChangeIds()).containsExactlyInAnyOrder("before", "bad", "after");
+    }
+
+    @Test
+    void usesADependentAsTheProbeIfTheHookDeclinesTheGeneratedOnes() throws IOException {
+        queue.remote.installHook("update", """
+                [ $1 = refs/heads/main ] || exit 0
+                paths=$(git diff --name-only $2 $3)
+                [ -n "$paths" ] && ! echo "$paths" | grep -qv '^x/src/' || { echo 'only x/src may change'; exit 1; }
+                """);
+        queue.submitChange("bad", "x/notes", "1");
+        queue.submitChange("dependent", "x/src/file", "1");
+        queue.runBuilds("bad", "dependent");
+        queue.runLander();
+        queue.assertFailed("bad", FailureReason.PUSH_REJECTED, "only x/src may change");
+        queue.assertLanded();
+
+        queue.runBuilds("dependent");
+        queue.runLander();
+        queue.assertLanded("dependent");
+    }
+
+    private void submitPassedChanges() throws IOException {
+        queue.submitChange("before", "x/before", "1");
+        queue.submitChange("bad", "y/bad", "1");
+        queue.submitChange("after", "z/after", "1");
+        queue.runBuilds("before", "bad", "after");
+    }
+
+    private void runSteps(int stepCount) {
+        Stream.generate(queue::runStep).limit(stepCount).forEach(result -> {});
+    }
+
+    /** Throws {@code error} from the calls for which {@code condition} holds of the method and the latest created changes. */
+    private void injectError(Throwable error, BiPredicate<String, List<String>> condition) throws IOException {
+        queue.repositoryDecorator = repository -> {
+            List<List<String>> latestIds = Arrays.asList(List.of());
+            return Reflection.newProxy(LandingRepository.class, (proxy, method, arguments) -> {
+                if (method.getName().equals("createCommits")) {
+                    latestIds.set(
+                            0,
+                            ((List<?>) arguments[1])
+                                    .stream()
+                                            .map(change -> ((Submission) change)
+                                                    .spec()
+                                                    .id()
+                                                    .value())
+                                            .toList());
+                }
+                if (condition.test(method.getName(), latestIds.get(0))) {
+                    throw error;
+                }
+                try {
+                    return method.invoke(repository, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            });
+        };
+        queue.replaceLeader();
+    }
+}
