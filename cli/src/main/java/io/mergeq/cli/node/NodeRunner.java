@@ -55,6 +55,14 @@ public final class NodeRunner {
 
     /** Runs a node whose data directory the caller has locked, and then releases {@code lock}. */
     int runNode(ProcessLock lock, NodeStarter starter) throws IOException {
+        CompletableFuture<Void> threadError = new CompletableFuture<>();
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            // An Error ends a thread's loop or leaves its state inconsistent, and only a restart repairs that.
+            if (error instanceof Error) {
+                threadError.completeExceptionally(error);
+            }
+            LoggerFactory.getLogger(NodeRunner.class).error("Thread {} failed", thread.getName(), error);
+        });
         try (lock) {
             if (logFile != null) {
                 LoggingConfigurator.redirectToFile(logFile);
@@ -62,7 +70,8 @@ public final class NodeRunner {
             RunningNode node = starter.startNode();
             Runtime.getRuntime().addShutdownHook(new Thread(node::stopNode, "node-shutdown"));
             try {
-                CompletableFuture.anyOf(node.termination(), watchOwnerProcess()).join();
+                CompletableFuture.anyOf(node.termination(), threadError, watchOwnerProcess())
+                        .join();
                 return ExitStatus.SUCCESS;
             } catch (CompletionException e) {
                 LoggerFactory.getLogger(NodeRunner.class).error("Stopping after a fatal error", e.getCause());

@@ -4,6 +4,7 @@ import com.google.common.base.Enums;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.stub.StreamObserver;
 import io.mergeq.api.HealthProblem;
+import io.mergeq.loop.PeriodicTask;
 import io.mergeq.protocol.peer.HealthProto.ListProblemsRequest;
 import io.mergeq.protocol.peer.HealthProto.ProblemList;
 import io.mergeq.protocol.peer.HealthServiceGrpc;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -39,8 +39,7 @@ public final class HealthMonitor extends HealthServiceGrpc.HealthServiceImplBase
     public static HealthMonitor start(ClusterHealth health, NodeTransport transport) {
         HealthMonitor monitor = new HealthMonitor(health, transport);
         transport.addPeerService(monitor);
-        Future<?> unused = monitor.executor.scheduleWithFixedDelay(
-                monitor::updateHealth, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(monitor.executor, INTERVAL_MS, INTERVAL_MS, monitor::updateHealth);
         return monitor;
     }
 

@@ -7,13 +7,12 @@ import io.mergeq.coordinator.QueueService;
 import io.mergeq.git.GitException;
 import io.mergeq.git.landing.JobTargets;
 import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.loop.PeriodicTask;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,8 +56,7 @@ public final class TargetGraphCheck implements AutoCloseable {
                 () -> check.problem
                         .or(jobTargets::findProblem)
                         .filter(message -> service.getNodeStatus().isLeader()));
-        Future<?> unused = check.executor.scheduleWithFixedDelay(
-                check::checkMainline, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(check.executor, INTERVAL_MS, INTERVAL_MS, check::checkMainline);
         return check;
     }
 

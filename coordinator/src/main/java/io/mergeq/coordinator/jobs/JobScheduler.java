@@ -18,6 +18,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.core.ledger.JobClaim;
 import io.mergeq.core.ledger.SessionId;
 import io.mergeq.core.ledger.WorkerSession;
+import io.mergeq.loop.PeriodicTask;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,7 +29,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -82,8 +82,7 @@ public final class JobScheduler implements AutoCloseable {
             CoordinatorConfig config, Optional<LauncherConfig> launcher, QueueService service, ClusterHealth health) {
         JobScheduler scheduler = new JobScheduler(config, launcher, service);
         long intervalMs = launcher.isPresent() ? STEP_INTERVAL_MS : CLEANUP_INTERVAL_MS;
-        Future<?> unused = scheduler.stepThread.scheduleWithFixedDelay(
-                scheduler::runStep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(scheduler.stepThread, intervalMs, intervalMs, scheduler::runStep);
         health.addCheck(HealthProblem.Kind.CI_UNAVAILABLE, scheduler::findProblem);
         return scheduler;
     }

@@ -24,6 +24,7 @@ import io.mergeq.coordinator.submission.BranchService;
 import io.mergeq.coordinator.submission.PendingChangeLimit;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
+import io.mergeq.loop.PeriodicTask;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -31,9 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ReconcilerLoop} while this coordinator leads, and checks pull requests before they land. */
@@ -84,8 +83,7 @@ public final class PullRequestService implements LandingCheck, AutoCloseable {
             ClusterHealth health) {
         PullRequestService pullRequests = new PullRequestService(config, host, service, branches, logs, health);
         health.addCheck(HealthProblem.Kind.CODE_HOST_UNAVAILABLE, pullRequests::findPollFailure);
-        Future<?> unused = pullRequests.executor.scheduleWithFixedDelay(
-                pullRequests::updateLoop, 0, ROLE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(pullRequests.executor, 0, ROLE_POLL_INTERVAL_MS, pullRequests::updateLoop);
         return pullRequests;
     }
 

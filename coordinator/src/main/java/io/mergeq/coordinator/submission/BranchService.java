@@ -13,6 +13,7 @@ import io.mergeq.git.submission.CommitPins;
 import io.mergeq.git.submission.SubmissionQueue;
 import io.mergeq.git.submission.SubmissionResult;
 import io.mergeq.git.targets.TargetAnalyzer;
+import io.mergeq.loop.PeriodicTask;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -23,7 +24,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,8 +76,8 @@ public final class BranchService implements AutoCloseable {
             TargetAnalyzer targets,
             CommitOptions commitOptions) {
         BranchService branches = new BranchService(config, service, mirror.withLowPriority(), targets, commitOptions);
-        Future<?> unused = branches.maintenanceExecutor.scheduleWithFixedDelay(
-                branches::runMaintenance, 0, MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(
+                branches.maintenanceExecutor, 0, MAINTENANCE_INTERVAL.toMillis(), branches::runMaintenance);
         return branches;
     }
 
