@@ -117,6 +117,19 @@ tests:
             exp_annotations:
               summary: A worker or CI job cannot connect, because its token is revoked. See 'mergeq status'.
 
+  - name: credentials_file_invalid
+    interval: 1m
+    input_series:
+      - { series: 'mergeq_problem{job="mergeq-failing", instance="a", kind="credentials_file_invalid"}', values: 1+0x40 }
+      - { series: 'mergeq_problem{job="mergeq-recovered", instance="a", kind="credentials_file_invalid"}', values: 1 1 0+0x38 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MergeqCredentialsFileInvalid
+        exp_alerts:
+          - exp_labels: { job: mergeq-failing, severity: critical }
+            exp_annotations:
+              summary: A coordinator cannot load its users or revoked workers. See 'mergeq status'.
+
   - name: code_host_unavailable
     interval: 1m
     input_series:

@@ -71,6 +71,14 @@ groups:
         annotations:
           summary: A worker or CI job cannot connect, because its token is revoked. See 'mergeq status'.
 
+      - alert: MergeqCredentialsFileInvalid
+        expr: max by (job) (mergeq_problem{kind="credentials_file_invalid"}) == 1
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: A coordinator cannot load its users or revoked workers. See 'mergeq status'.
+
       - alert: MergeqCodeHostUnavailable
         expr: max by (job) (mergeq_problem{kind="code_host_unavailable"}) == 1
         for: 2m

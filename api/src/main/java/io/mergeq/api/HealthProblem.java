@@ -13,6 +13,7 @@ public record HealthProblem(Kind kind, String message, long sinceMs) {
         WORKER_TOKEN_REVOKED,
         CODE_HOST_UNAVAILABLE,
         TARGET_GRAPH_INVALID,
+        CREDENTIALS_FILE_INVALID,
         JOB_WITHOUT_WORKER
     }
 }

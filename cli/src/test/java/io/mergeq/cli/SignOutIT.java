@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.mergeq.api.ApiJson;
 import io.mergeq.api.SessionToken;
+import io.mergeq.cli.testing.CommandProcess;
 import io.mergeq.cli.testing.ProcessCluster;
 import io.mergeq.config.ClientConfig;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,31 @@ class SignOutIT {
                     .isEqualTo(200);
             assertThat(sendPost(first, "/v1/sign-out", otherSession).statusCode())
                     .isEqualTo(503);
+        }
+    }
+
+    @Test
+    void restoreOfAnEarlierBackupDoesNotReviveTheSession(@TempDir Path root) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.start(root, "--coordinators=1", "--workers=0")) {
+            ClientConfig config = ClientConfig.load(root.resolve("client.yaml"));
+            URI url = config.urls().get(0);
+            Path dataDirectory = cluster.getDataDirectory("coordinator-1");
+            Path backup = Files.createDirectory(dataDirectory.resolve("backup")).resolve("queue.zip");
+            String session = createSession(config);
+            cluster.runCommand("backup", backup).assertSuccess();
+            assertThat(sendPost(url, "/v1/sign-out", session).statusCode()).isEqualTo(200);
+
+            // The log alone keeps the sign-out, as on a coordinator that joins later.
+            cluster.killAllNodes();
+            Files.delete(dataDirectory.resolve("revoked-sessions-v1.json"));
+            cluster.restartStoppedNodes();
+            assertThat(resumeLanding(cluster, url, session)).isEqualTo(401);
+
+            cluster.killAllNodes();
+            CommandProcess.runMergeq("restore", backup, "--data-dir", root).assertSuccess();
+            cluster.restartStoppedNodes();
+            assertThat(resumeLanding(cluster, url, session)).isEqualTo(401);
+            assertThat(resumeLanding(cluster, url, createSession(config))).isEqualTo(200);
         }
     }
 

@@ -1,22 +1,27 @@
 package io.mergeq.config;
 
 import java.io.IOException;
+import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
-import org.yaml.snakeyaml.nodes.NodeTuple;
-import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.reader.UnicodeReader;
 
-/** Changes the coordinators that a valid configuration file names, and keeps its other fields and its comments. */
+/** Changes fields of a valid configuration file, and keeps its other fields as written, and its comments. */
 public record ConfigEditor(Path file) {
+    /** No worker has this name, so it replaces the name or host name of a file without becoming a difference. */
+    private static final Optional<String> PLACEHOLDER_NAME = Optional.of("");
+
     /** Edits a coordinator's file. */
     public void setPeers(List<Peer> peers) throws IOException {
         setField("peers", peers.stream().map(Peer::toYaml).toList());
@@ -43,22 +48,60 @@ public record ConfigEditor(Path file) {
         setField("urls", urls);
     }
 
+    public void updateCoordinator(UnaryOperator<CoordinatorConfig> update) throws IOException {
+        CoordinatorConfig config = CoordinatorConfig.load(file);
+        Path usersFile = config.credentials().getUsersFile();
+        writeDifference(file, config.toYaml(usersFile), update.apply(config).toYaml(usersFile));
+    }
+
+    public void updateWorker(UnaryOperator<WorkerConfig> update) throws IOException {
+        WorkerConfig config = WorkerConfig.load(file, PLACEHOLDER_NAME);
+        writeDifference(file, config.toYaml(), update.apply(config).toYaml());
+    }
+
+    /** Writes {@code config} as an edited copy of {@code templateFile}. */
+    public void writeWorker(Path templateFile, WorkerConfig config) throws IOException {
+        // A relative path of the template can have another meaning in the copy.
+        WorkerConfig copy = WorkerConfig.parseText(file, readText(templateFile), PLACEHOLDER_NAME);
+        writeDifference(templateFile, copy.toYaml(), config.toYaml());
+    }
+
+    /** Edits a users file. */
+    public void setUsers(List<User> users) throws IOException {
+        writeDifference(file, UsersFile.toYaml(UsersFile.load(file)), UsersFile.toYaml(users));
+    }
+
     private void setField(String key, Object value) throws IOException {
+        writeDifference(file, new YamlDocument(), new YamlDocument().putField(key, value));
+    }
+
+    /** Replaces {@link #file} with {@code sourceFile}, edited from {@code before} to {@code after}. */
+    void writeDifference(Path sourceFile, YamlDocument before, YamlDocument after) throws IOException {
         DumperOptions options = new DumperOptions();
         options.setProcessComments(true);
         options.setSplitLines(false);
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
         Yaml yaml = new Yaml(new LoaderOptions().setProcessComments(true), options);
-        MappingNode root = (MappingNode) yaml.compose(new StringReader(Files.readString(file)));
-        var valueNode = yaml.represent(YamlDocument.convertValue(value, file.resolveSibling("")));
-        Predicate<NodeTuple> hasKey = field ->
-                field.getKeyNode() instanceof ScalarNode name && name.getValue().equals(key);
-        root.getValue().replaceAll(field -> hasKey.test(field) ? new NodeTuple(field.getKeyNode(), valueNode) : field);
-        if (root.getValue().stream().noneMatch(hasKey)) {
-            root.getValue().add(new NodeTuple(yaml.represent(key), valueNode));
-        }
         StringWriter text = new StringWriter();
-        yaml.serialize(root, text);
+        try {
+            MappingNode root = (MappingNode) yaml.compose(new StringReader(readText(sourceFile)));
+            new YamlPatch(yaml, file.toAbsolutePath().normalize().resolveSibling(""))
+                    .applyDifference(root, before, after);
+            yaml.serialize(root, text);
+            // SnakeYAML cannot write a comment at every position at which it reads one.
+            yaml.compose(new StringReader(text.toString()));
+        } catch (YAMLException e) {
+            throw new ConfigException(
+                    sourceFile + ": cannot be edited; put each comment on a line of its own, outside [] and {}", e);
+        }
         PrivateFiles.replaceFile(file, text.toString());
+    }
+
+    private static String readText(Path source) throws IOException {
+        try (Reader reader = new UnicodeReader(Files.newInputStream(source))) {
+            StringWriter text = new StringWriter();
+            reader.transferTo(text);
+            return text.toString();
+        }
     }
 }

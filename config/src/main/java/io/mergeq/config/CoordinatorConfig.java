@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -38,6 +39,7 @@ public record CoordinatorConfig(
     public static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 5);
 
     private static final int MAX_PEER_COUNT = 7;
+    private static final String RESTORED_ID_PREFIX = "restored-";
     private static final String FORMAT = "mergeq-coordinator/1";
 
     public CoordinatorConfig {
@@ -94,11 +96,15 @@ public record CoordinatorConfig(
         }
     }
 
-    /** Writes this configuration to {@code file}, and its users to {@value UsersFile#FILE_NAME} beside it. */
+    /** Writes a new {@code file}, and {@value UsersFile#FILE_NAME} beside it. {@link ConfigEditor} changes an existing one. */
     public void save(Path file) throws IOException {
         Path usersFile = file.resolveSibling(UsersFile.FILE_NAME);
         UsersFile.save(usersFile, credentials.users().getUsersByTokenHash().values());
-        new YamlDocument()
+        toYaml(usersFile).writeFile(file);
+    }
+
+    YamlDocument toYaml(Path usersFile) {
+        return new YamlDocument()
                 .putField("format", FORMAT)
                 .putField("cluster_id", clusterId)
                 .putField("node_id", nodeId)
@@ -111,8 +117,17 @@ public record CoordinatorConfig(
                 .putField("limits", limits.toYaml())
                 .putField("credentials", credentials.toYaml(usersFile))
                 .putFieldIfPresent("tls", tls.map(ServerTls::toYaml))
-                .putFieldIfPresent("repository", repository.map(RepositoryConfig::toYaml))
-                .writeFile(file);
+                .putFieldIfPresent("repository", repository.map(RepositoryConfig::toYaml));
+    }
+
+    /** Returns a new {@link #clusterId} for which {@link #isRestored} holds. */
+    public static String createRestoredClusterId() {
+        return RESTORED_ID_PREFIX + UUID.randomUUID();
+    }
+
+    /** Returns whether the cluster began with a backup, and so must never start empty. */
+    public boolean isRestored() {
+        return clusterId.startsWith(RESTORED_ID_PREFIX);
     }
 
     public Peer getSelf() {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * What a coordinator needs to authenticate its callers.
+ * What a coordinator needs to authenticate its callers. A lookup throws a {@link ConfigException} while its file is unreadable.
  *
  * @param sharedWorkerTokenHash present until every worker of an upgraded cluster has a token of its own
  * @param revocationTimesMs supplies the current content of the {@link RevocationsFile}
@@ -64,6 +64,19 @@ public record Credentials(
         return Optional.ofNullable(users.getUsersByTokenHash().get(new Token(token).computeHash()));
     }
 
+    /** Returns the users file of credentials that were loaded from a configuration file. */
+    public Path getUsersFile() {
+        return ((UsersFile) users).getPath();
+    }
+
+    /** Describes why the users file or the {@link RevocationsFile} is not in force. */
+    public Optional<String> findFileProblem() {
+        return (users instanceof UsersFile file ? file.findProblem() : Optional.<String>empty())
+                .or(() -> revocationTimesMs instanceof ReloadingFile<?> revocations
+                        ? revocations.findProblem()
+                        : Optional.empty());
+    }
+
     static Credentials read(YamlSection section) {
         Path usersFile = section.requirePath("users_file");
         ReloadingFile<Map<String, Long>> revocations =
@@ -72,7 +85,7 @@ public record Credentials(
                 PeerTokens.read(section),
                 section.findValue("worker_token_sha256", TokenHash::parse),
                 new UsersFile(usersFile),
-                revocations::getContent);
+                revocations);
     }
 
     YamlDocument toYaml(Path usersFile) {

@@ -1,6 +1,7 @@
 package io.mergeq.config;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,8 +19,12 @@ public final class PrivateFiles {
         }
     }
 
-    /** Replaces {@code file} atomically and durably, creating its directory if necessary. */
-    public static void replaceFile(Path file, String content) throws IOException {
+    /**
+     * Replaces {@code path}, or the target of that symbolic link, atomically and durably, creating its directory if necessary. An
+     * existing file keeps its owner if this process may set it, so that a node can still read what root has edited.
+     */
+    public static void replaceFile(Path path, String content) throws IOException {
+        Path file = Files.exists(path) ? path.toRealPath() : path;
         Path directory = file.toAbsolutePath().resolveSibling("");
         createDirectories(directory);
         Path temporaryFile = Files.createTempFile(
@@ -29,10 +34,19 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            copyOwner(file, temporaryFile);
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
         FileSync.syncPath(directory);
+    }
+
+    private static void copyOwner(Path source, Path target) throws IOException {
+        try {
+            Files.setOwner(target, Files.getOwner(source));
+        } catch (FileSystemException e) {
+            // The source does not exist, or only root may change an owner.
+        }
     }
 }

@@ -1,23 +1,31 @@
 package io.mergeq.config;
 
-import java.nio.file.FileSystemException;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file that is parsed again when it changes. An invalid edit is logged and leaves the previous content in force. */
-final class ReloadingFile<T> {
+/**
+ * A file of credentials that is parsed again when it changes. An invalid edit leaves the previous content in force. An unreadable
+ * file has no content, because it may hold a valid revocation.
+ */
+final class ReloadingFile<T> implements Supplier<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingFile.class);
-
-    private record Version(long modifiedAtMs, long sizeBytes) {}
 
     private final Path file;
     private final Function<Path, T> parser;
-    private Version version;
+    private Map<String, Object> version;
     private T content;
-    /** If set, the read is retried, because a repair such as {@code chown} leaves the version unchanged. */
-    private boolean isUnreadable;
+    private @Nullable ConfigException failure;
 
     ReloadingFile(Path file, Function<Path, T> parser) {
         this.file = file;
@@ -30,26 +38,58 @@ final class ReloadingFile<T> {
         return file;
     }
 
-    synchronized T getContent() {
-        Version current = readVersion(file);
-        boolean isModified = !current.equals(version);
-        if (isModified || isUnreadable) {
-            version = current;
-            try {
-                content = parser.apply(file);
-                isUnreadable = false;
-                LOGGER.info("Reloaded {}", file);
-            } catch (ConfigException e) {
-                isUnreadable = e.getCause() instanceof FileSystemException;
-                if (isModified || !isUnreadable) {
-                    LOGGER.error("Keeping the previous content: {}", e.getMessage());
-                }
-            }
+    /** Returns the content, or throws a {@link ConfigException} while the file is unreadable. */
+    @Override
+    public synchronized T get() {
+        reloadIfModified();
+        if (failure != null && isUnreadable()) {
+            throw new ConfigException(String.valueOf(failure.getMessage()), failure);
         }
         return content;
     }
 
-    private static Version readVersion(Path file) {
-        return new Version(file.toFile().lastModified(), file.toFile().length());
+    /** Describes why the file is not in force. */
+    synchronized Optional<String> findProblem() {
+        reloadIfModified();
+        return Optional.ofNullable(failure).map(this::describeFailure);
+    }
+
+    private void reloadIfModified() {
+        Map<String, Object> current = readVersion(file);
+        boolean isModified = !current.equals(version);
+        // A repair such as chown leaves the version unchanged.
+        if (isModified || isUnreadable()) {
+            version = current;
+            try {
+                content = parser.apply(file);
+                failure = null;
+                LOGGER.info("Reloaded {}", file);
+            } catch (ConfigException e) {
+                failure = e;
+                if (isModified || !isUnreadable()) {
+                    LOGGER.error("{}", describeFailure(e));
+                }
+            }
+        }
+    }
+
+    private String describeFailure(ConfigException cause) {
+        return cause.getMessage()
+                + (isUnreadable()
+                        ? "; the tokens that depend on it are refused"
+                        : "; its previous content stays in force");
+    }
+
+    private boolean isUnreadable() {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof IOException && !(cause instanceof CharacterCodingException));
+    }
+
+    private static Map<String, Object> readVersion(Path file) {
+        try {
+            return Files.readAttributes(file, "lastModifiedTime,size,fileKey");
+        } catch (IOException e) {
+            return Map.of("error", e.getClass());
+        }
     }
 }

@@ -3,9 +3,9 @@ package io.mergeq.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The optional file that maps a worker's name to the time up to which its tokens are revoked. */
@@ -20,28 +20,40 @@ public final class RevocationsFile {
     }
 
     public static Map<String, Long> load(Path file) {
-        if (Files.notExists(file)) {
-            return Map.of();
-        }
-        return YamlSection.readFile(
-                file,
-                FORMAT,
-                section -> section.requireSections("workers", RevocationsFile::readEntry).stream()
-                        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
+        return loadEntries(file).stream()
+                .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
     }
 
     /** Revokes the tokens of {@code workerName} that were issued up to {@code timeMs}. */
     public static void addRevocation(Path file, String workerName, long timeMs) throws IOException {
-        Map<String, Long> timesMs = new TreeMap<>(load(file));
-        timesMs.merge(workerName, timeMs, Math::max);
-        List<YamlDocument> entries = timesMs.entrySet().stream()
-                .map(entry ->
-                        new YamlDocument().putField("name", entry.getKey()).putField("revoked_at_ms", entry.getValue()))
-                .toList();
-        new YamlDocument()
+        List<Map.Entry<String, Long>> before = loadEntries(file);
+        List<Map.Entry<String, Long>> after = new ArrayList<>(before);
+        after.removeIf(entry -> entry.getKey().equals(workerName) && entry.getValue() <= timeMs);
+        after.add(Map.entry(workerName, timeMs));
+        if (before.isEmpty()) {
+            toYaml(after).writeFile(file);
+        } else {
+            new ConfigEditor(file).writeDifference(file, toYaml(before), toYaml(after));
+        }
+    }
+
+    private static List<Map.Entry<String, Long>> loadEntries(Path file) {
+        return Files.notExists(file)
+                ? List.of()
+                : YamlSection.readFile(
+                        file, FORMAT, section -> section.requireSections("workers", RevocationsFile::readEntry));
+    }
+
+    private static YamlDocument toYaml(List<Map.Entry<String, Long>> entries) {
+        return new YamlDocument()
                 .putField("format", FORMAT)
-                .putField("workers", entries)
-                .writeFile(file);
+                .putField(
+                        "workers",
+                        entries.stream()
+                                .map(entry -> new YamlDocument()
+                                        .putField("name", entry.getKey())
+                                        .putField("revoked_at_ms", entry.getValue()))
+                                .toList());
     }
 
     private static Map.Entry<String, Long> readEntry(YamlSection section) {

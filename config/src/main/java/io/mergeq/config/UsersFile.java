@@ -6,8 +6,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** A file of users that is reloaded when it changes. An invalid edit is logged and leaves the previous users in force. */
+/** A file of users that is reloaded when it changes. See {@link ReloadingFile}. */
 public final class UsersFile implements UserDirectory {
     /** The name of the users file that is generated beside a coordinator's configuration. */
     public static final String FILE_NAME = "users.yaml";
@@ -20,21 +21,23 @@ public final class UsersFile implements UserDirectory {
         this.users = new ReloadingFile<>(file, UsersFile::readUsers);
     }
 
-    /** Returns the users in {@code file}, in no particular order. */
+    /** Returns the users in {@code file}, in their order. */
     public static List<User> load(Path file) {
-        return List.copyOf(readUsers(file).getUsersByTokenHash().values());
+        return YamlSection.readFile(file, FORMAT, section -> {
+            List<User> users = section.requireSections("users", User::read);
+            UserDirectory unused = UserDirectory.of(users);
+            return users;
+        });
     }
 
     public static void save(Path file, Collection<User> users) throws IOException {
-        new YamlDocument()
+        toYaml(users.stream().sorted(Comparator.comparing(User::name)).toList()).writeFile(file);
+    }
+
+    static YamlDocument toYaml(List<User> users) {
+        return new YamlDocument()
                 .putField("format", FORMAT)
-                .putField(
-                        "users",
-                        users.stream()
-                                .sorted(Comparator.comparing(User::name))
-                                .map(User::toYaml)
-                                .toList())
-                .writeFile(file);
+                .putField("users", users.stream().map(User::toYaml).toList());
     }
 
     public Path getPath() {
@@ -43,11 +46,14 @@ public final class UsersFile implements UserDirectory {
 
     @Override
     public Map<TokenHash, User> getUsersByTokenHash() {
-        return users.getContent().getUsersByTokenHash();
+        return users.get().getUsersByTokenHash();
+    }
+
+    Optional<String> findProblem() {
+        return users.findProblem();
     }
 
     private static UserDirectory readUsers(Path file) {
-        return YamlSection.readFile(
-                file, FORMAT, section -> UserDirectory.of(section.requireSections("users", User::read)));
+        return UserDirectory.of(load(file));
     }
 }

@@ -42,6 +42,11 @@ public record WorkerConfig(
         return YamlSection.readFile(file, FORMAT, section -> read(section, nameOverride));
     }
 
+    /** Like {@link #load(Path, Optional)}, as if {@code file} held {@code text}. */
+    static WorkerConfig parseText(Path file, String text, Optional<String> nameOverride) {
+        return YamlSection.readText(file.toString(), text, FORMAT, section -> read(section, nameOverride));
+    }
+
     private static WorkerConfig read(YamlSection section, Optional<String> nameOverride) {
         Optional<String> name = section.findValue("name", Values::parseName);
         WorkerConfig config = new WorkerConfig(
@@ -70,7 +75,11 @@ public record WorkerConfig(
     }
 
     public void save(Path file) throws IOException {
-        new YamlDocument()
+        toYaml().writeFile(file);
+    }
+
+    YamlDocument toYaml() {
+        return new YamlDocument()
                 .putField("format", FORMAT)
                 .putField("cluster_id", clusterId)
                 .putField("name", name)
@@ -80,8 +89,7 @@ public record WorkerConfig(
                 .putField("data_directory", dataDirectory)
                 .putField("token", token.value())
                 .putFieldIfPresent("tls", tls.map(ClientTls::toYaml))
-                .putFieldIfPresent("build", build.map(BuildConfig::toYaml))
-                .writeFile(file);
+                .putFieldIfPresent("build", build.map(BuildConfig::toYaml));
     }
 
     public WorkerConfig withIdentity(String name, Token token) {

@@ -3,6 +3,7 @@ package io.mergeq.config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,10 @@ final class YamlDocument {
     YamlDocument putFieldIfPresent(String key, Optional<?> value) {
         value.ifPresent(present -> fields.put(key, present));
         return this;
+    }
+
+    Map<String, Object> getFields() {
+        return Collections.unmodifiableMap(fields);
     }
 
     void writeFile(Path file) throws IOException {

@@ -1,6 +1,7 @@
 package io.mergeq.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -23,24 +24,25 @@ class ReloadingFileTest {
     }
 
     @Test
-    void loadsUnmodifiedFileOnceItIsReadable() throws IOException {
+    void hasNoContentUntilTheFileIsReadable() throws IOException {
         RevocationsFile.addRevocation(revocations.getPath(), "builder-2", 1);
         isAccessDenied = true;
-        assertThat(revocations.getContent()).isEmpty();
+        assertThatThrownBy(revocations::get).isInstanceOf(ConfigException.class);
+        assertThat(revocations.findProblem().orElseThrow()).contains("revoked-workers.yaml", "are refused");
 
         isAccessDenied = false;
-
-        assertThat(revocations.getContent()).containsOnlyKeys("builder-2");
-        assertThat(revocations.getContent()).containsOnlyKeys("builder-2");
-        assertThat(readCount).isEqualTo(2);
+        assertThat(revocations.get()).containsOnlyKeys("builder-2");
+        assertThat(revocations.findProblem()).isEmpty();
+        assertThat(readCount).isEqualTo(3);
     }
 
     @Test
     void parsesInvalidEditOnlyOnce() throws IOException {
         Files.writeString(revocations.getPath(), "workers: [");
 
-        assertThat(revocations.getContent()).isEmpty();
-        assertThat(revocations.getContent()).isEmpty();
+        assertThat(revocations.get()).isEmpty();
+        assertThat(revocations.get()).isEmpty();
+        assertThat(revocations.findProblem().orElseThrow()).contains("previous content");
         assertThat(readCount).isEqualTo(1);
     }
 

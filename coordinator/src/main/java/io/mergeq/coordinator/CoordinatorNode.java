@@ -8,7 +8,7 @@ import io.mergeq.config.ConfigException;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.RepositoryConfig;
-import io.mergeq.coordinator.auth.ClusterRevocations;
+import io.mergeq.coordinator.auth.LoggedRevocations;
 import io.mergeq.coordinator.control.Controller;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
@@ -106,7 +106,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private void openResources(CoordinatorConfig config, Optional<LauncherConfig> launcher) throws IOException {
         ControlSettings settings = NodeOptions.createControlSettings(config);
-        QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"));
+        QueueStore store = QueueStore.openOnDisk(config.dataDirectory().resolve("history"), loop::stopWithError);
         addCloseAction(store::close);
         addCloseAction(plannerLoop::close);
         addCloseAction(readLoop::close);
@@ -123,7 +123,7 @@ public final class CoordinatorNode implements AutoCloseable {
         ManagedLog<Proposal> log = RaftLogFactory.startLog(
                 NodeOptions.createLogOptions(config),
                 transport,
-                new StateThreadAdapter(loop, replica, store, modeCheck));
+                new StateThreadAdapter(loop, replica, store, modeCheck, () -> CoordinatorStorage.recordStart(config)));
         addCloseAction(log::close);
 
         Controller controller = new Controller(
@@ -136,12 +136,16 @@ public final class CoordinatorNode implements AutoCloseable {
         addCloseAction(JobScheduler.start(config, launcher, controller.getQueueService(), health)::close);
         BuildLogReader logs =
                 ClusterLogStore.open(config.dataDirectory(), transport, workers, controller.getQueueService());
-        ClusterRevocations revocations = ClusterRevocations.open(config.dataDirectory(), transport);
+        LoggedRevocations revocations =
+                LoggedRevocations.start(controller.getQueueService(), config.dataDirectory(), transport);
         addCloseAction(revocations::close);
         health.addCheck(
                 HealthProblem.Kind.WORKER_TOKEN_REVOKED, () -> tokens.findProblem(controller.getQueueService()));
         health.addCheck(
                 HealthProblem.Kind.JOB_WITHOUT_WORKER, () -> JobWorkerCheck.findProblem(controller.getQueueService()));
+        health.addCheck(
+                HealthProblem.Kind.CREDENTIALS_FILE_INVALID,
+                () -> config.credentials().findFileProblem().map(problem -> "on " + config.nodeId() + ", " + problem));
         addCloseAction(HealthMonitor.start(health, transport)::close);
         transport.start();
         Optional<RepositoryServices> repository = openRepository(config, controller.getQueueService(), store, logs);

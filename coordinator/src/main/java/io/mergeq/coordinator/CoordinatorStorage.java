@@ -5,6 +5,7 @@ import io.mergeq.config.PrivateFiles;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.replication.raft.InitialSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -27,6 +28,20 @@ public final class CoordinatorStorage {
         InitialSnapshot.createStorage(
                 NodeOptions.createLogOptions(config).directory(),
                 NodeOptions.createTransportOptions(config, config.credentials()::isWorkerToken),
-                store.prepareSnapshot()::writeTo);
+                store.prepareSnapshot()::writeTo,
+                store.getView().getControls().epoch() + 1);
+    }
+
+    /** Returns the file that shows that a cluster has run on this data directory, even after the loss of its Raft directory. */
+    static Path getStartMarker(CoordinatorConfig config) {
+        return config.dataDirectory().resolve("started-" + config.clusterId());
+    }
+
+    static void recordStart(CoordinatorConfig config) {
+        try {
+            PrivateFiles.replaceFile(getStartMarker(config), "");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.mergeq.planner.Policy;
 import io.mergeq.protocol.transport.RpcAddress;
 import io.mergeq.replication.RaftLogOptions;
 import io.mergeq.replication.TransportOptions;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -63,6 +64,7 @@ final class NodeOptions {
                 config.timings().electionTimeout(),
                 config.timings().snapshotInterval(),
                 defaults.snapshotEntryCount(),
-                defaults.demotionTimeout());
+                defaults.demotionTimeout(),
+                config.isRestored() || Files.exists(CoordinatorStorage.getStartMarker(config)));
     }
 }

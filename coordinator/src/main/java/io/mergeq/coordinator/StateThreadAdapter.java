@@ -1,14 +1,18 @@
 package io.mergeq.coordinator;
 
+import com.google.protobuf.ByteString;
 import io.mergeq.coordinator.control.Proposal;
 import io.mergeq.coordinator.control.QueueReplica;
+import io.mergeq.coordinator.storage.CheckpointVerifier;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import io.mergeq.coordinator.storage.QueueStore;
 import io.mergeq.core.RulesVersion;
 import io.mergeq.loop.ThreadEventLoop;
+import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.LogStateMachine;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +23,16 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
     private final QueueReplica replica;
     private final QueueStore store;
     private final ModeCheck modeCheck;
+    private final Runnable readinessListener;
     private volatile int rulesVersion;
 
-    StateThreadAdapter(ThreadEventLoop loop, QueueReplica replica, QueueStore store, ModeCheck modeCheck) {
+    StateThreadAdapter(
+            ThreadEventLoop loop,
+            QueueReplica replica,
+            QueueStore store,
+            ModeCheck modeCheck,
+            Runnable readinessListener) {
+        this.readinessListener = readinessListener;
         this.loop = loop;
         this.replica = replica;
         this.store = store;
@@ -38,6 +49,7 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
 
     @Override
     public void onReady() {
+        readinessListener.run();
         loop.execute(this::finishReplay);
     }
 
@@ -64,6 +76,16 @@ final class StateThreadAdapter implements LogStateMachine<Proposal> {
         CompletableFuture<PreparedSnapshot> snapshot = new CompletableFuture<>();
         loop.executeAndWait(() -> snapshot.complete(store.prepareSnapshot()));
         return snapshot.join()::writeTo;
+    }
+
+    @Override
+    public long decodeEntryTimeMs(ByteString data) {
+        return CommandBatchCodec.decodeEntry(data.toByteArray()).timeMs();
+    }
+
+    @Override
+    public void verifySnapshot(Path directory, List<Path> files) throws IOException {
+        CheckpointVerifier.verifyCheckpoint(directory, files);
     }
 
     @Override

@@ -233,6 +233,9 @@ public final class QueueStateMachine implements SubmissionView {
         }
 
         @Override
+        public void visit(Command.RevokeUserSession revocation) {}
+
+        @Override
         public void visit(MainlineCommand mainline) throws CommandRejectedException {
             mainline.accept(landings);
         }

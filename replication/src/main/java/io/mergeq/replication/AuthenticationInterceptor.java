@@ -26,9 +26,18 @@ final class AuthenticationInterceptor implements ServerInterceptor {
             return refuseCall(call, "this coordinator is not a member of cluster " + callerClusterId);
         }
         String callerToken = headers.get(CredentialHeaders.TOKEN);
-        if (callerToken == null || !isValidToken.test(callerToken)) {
-            return refuseCall(
-                    call, "invalid token for " + call.getMethodDescriptor().getServiceName());
+        try {
+            if (callerToken == null || !isValidToken.test(callerToken)) {
+                return refuseCall(
+                        call, "invalid token for " + call.getMethodDescriptor().getServiceName());
+            }
+        } catch (RuntimeException e) {
+            // The token may be valid, so the caller should try another coordinator.
+            call.close(
+                    Status.UNAVAILABLE.withDescription(
+                            "this coordinator cannot verify tokens; its log names the cause"),
+                    new Metadata());
+            return new ServerCall.Listener<>() {};
         }
         return next.startCall(call, headers);
     }

@@ -1,5 +1,6 @@
 package io.mergeq.replication;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,15 @@ public interface LogStateMachine<C> {
 
     /** Returns whether the applied entries show that no member runs a release whose members are fixed. */
     boolean allowsMembershipChanges();
+
+    /** Returns the time at which the entry {@code data} was proposed. Any thread may call it. */
+    long decodeEntryTimeMs(ByteString data);
+
+    /**
+     * Throws unless the snapshot in {@code directory} is consistent, and its {@code files} match the checksums that they hold
+     * themselves. The log computes its checksums from the disk, so those cover no earlier damage. Any thread may call it.
+     */
+    void verifySnapshot(Path directory, List<Path> files) throws IOException;
 
     /** Captures the current state. No entry is applied until this returns. */
     CapturedSnapshot captureSnapshot();

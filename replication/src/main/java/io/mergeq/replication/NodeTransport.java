@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's one gRPC server and its channels to the other coordinators. One thread adds the services, starts the
@@ -40,6 +41,7 @@ public final class NodeTransport implements AutoCloseable {
     private final ChannelFactory channelFactory;
     private final Map<String, PeerChannel> peerChannels = new ConcurrentHashMap<>();
     private final Map<String, Route> announcedRoutes = new HashMap<>();
+    private final Map<String, Route> failedRoutes = new HashMap<>();
     private boolean closed;
     private @Nullable Server server;
 
@@ -98,8 +100,8 @@ public final class NodeTransport implements AutoCloseable {
             if (!closed
                     && !options.members().containsKey(peerId)
                     && !removedIds.contains(peerId)
-                    && !route.equals(announcedRoutes.put(peerId, route))) {
-                getChannel(peerId).replaceDelegate(channelFactory.createChannel(address));
+                    && !route.equals(announcedRoutes.get(peerId))) {
+                connectPeer(peerId, route);
             }
         });
     }
@@ -126,6 +128,19 @@ public final class NodeTransport implements AutoCloseable {
                 server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** Leaves {@code route} unrecorded if the trusted certificates are unreadable, so that the next update tries again. */
+    private void connectPeer(String peerId, Route route) {
+        try {
+            getChannel(peerId).replaceDelegate(channelFactory.createChannel(route.address()));
+            announcedRoutes.put(peerId, route);
+        } catch (RuntimeException e) {
+            if (!route.equals(failedRoutes.put(peerId, route))) {
+                LoggerFactory.getLogger(NodeTransport.class)
+                        .error("Cannot create the channel to {}; retrying", peerId, e);
             }
         }
     }

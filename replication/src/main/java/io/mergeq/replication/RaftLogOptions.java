@@ -10,16 +10,18 @@ import java.time.Duration;
  * @param snapshotInterval the longest time between snapshots while entries are applied
  * @param snapshotEntryCount the number of applied entries that triggers a snapshot earlier
  * @param demotionTimeout how long a voter may leave polls unanswered before the leader makes it a learner
+ * @param requiresState whether the cluster is known not to be new, so that it must not start with every log empty
  */
 public record RaftLogOptions(
         Path directory,
         Duration electionTimeout,
         Duration snapshotInterval,
         int snapshotEntryCount,
-        Duration demotionTimeout) {
+        Duration demotionTimeout,
+        boolean requiresState) {
     /** Returns the production settings. */
     public static RaftLogOptions createDefault(Path directory) {
         return new RaftLogOptions(
-                directory, Duration.ofMillis(600), Duration.ofMinutes(10), 20_000, Duration.ofSeconds(5));
+                directory, Duration.ofMillis(600), Duration.ofMinutes(10), 20_000, Duration.ofSeconds(5), false);
     }
 }

@@ -29,6 +29,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +190,26 @@ public final class QueueClient {
                     .parseBody(NodeStatus.class);
         } catch (IOException | ApiException e) {
             throw new ApiException(ErrorCode.UNAVAILABLE, url + ": " + e.getMessage());
+        }
+    }
+
+    /** Throws {@link ErrorCode#MEMBERSHIP_REFUSED} if a coordinator that {@code lostNames} names answers at one of {@code urls}. */
+    public void requireNoAnswer(List<URI> urls, List<String> lostNames) {
+        List<CompletableFuture<Optional<String>>> calls = urls.stream()
+                .map(url -> CompletableFuture.supplyAsync(
+                                () -> Optional.of(getNodeStatus(url).name()),
+                                task -> new Thread(task, "mergeq-probe").start())
+                        .exceptionally(error -> Optional.empty()))
+                .toList();
+        List<String> runningNames = calls.stream()
+                .flatMap(call -> call.join().stream())
+                .filter(lostNames::contains)
+                .distinct()
+                .toList();
+        if (!runningNames.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.MEMBERSHIP_REFUSED,
+                    "coordinators " + runningNames + " are running; repair their links, or switch them off");
         }
     }
 

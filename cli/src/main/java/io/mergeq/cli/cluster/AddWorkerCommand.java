@@ -1,5 +1,6 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.primitives.Longs;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.LabelOption;
@@ -58,13 +59,16 @@ final class AddWorkerCommand implements Callable<Integer> {
             WorkerConfig template = WorkerConfig.load(
                     NodeRole.WORKER.getConfigFile(directory.getWorkerTemplateDirectory()), Optional.of(names.get(0)));
             for (String name : names) {
-                long issuedAtMs = Math.max(
+                // Issue times never fall, so that a revocation of the stored token covers those that it has replaced.
+                Path previousFile = NodeRole.WORKER.getConfigFile(directory.getAddedWorkerDirectory(name));
+                long issuedAtMs = Longs.max(
                         System.currentTimeMillis(),
+                        ClusterDirectory.findLatestIssueTimeMs(List.of(previousFile), name)
+                                .orElse(0),
                         credentials.revocationTimesMs().get().getOrDefault(name, 0L) + 1);
                 Token token = new WorkerCredential(kind, name, issuedAtMs).createToken(credentials.peerToken());
-                Path file = ClusterDirectory.writeWorkerConfig(
-                        labels.applyLabels(template).withIdentity(name, token),
-                        directory.getAddedWorkerDirectory(name));
+                Path file =
+                        directory.writeAddedWorker(labels.applyLabels(template).withIdentity(name, token));
                 workers.add(new AddedWorker(name, file.toString()));
             }
         }

@@ -5,6 +5,7 @@ import io.mergeq.cli.ClientOptions;
 import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClientTls;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.PrivateFiles;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** A directory with the administrator's {@code client.yaml} and one self-contained subdirectory per node. */
@@ -92,9 +94,11 @@ public record ClusterDirectory(Path root) {
         Path workerDirectory = getWorkerTemplateDirectory();
         WorkerConfig worker = definition.createWorkerConfig(
                 WORKER_TEMPLATE_NAME, workerSlots, workerDirectory.resolve(DATA_DIRECTORY_NAME));
-        writeWorkerConfig(
-                worker.withIdentity(AGENT_NAME, definition.createToken(WorkerCredential.Kind.AGENT, AGENT_NAME)),
-                workerDirectory);
+        relocateWorker(
+                        worker.withIdentity(
+                                AGENT_NAME, definition.createToken(WorkerCredential.Kind.AGENT, AGENT_NAME)),
+                        workerDirectory)
+                .save(NodeRole.WORKER.getConfigFile(workerDirectory));
         writeClientConfig(definition.createClientConfig(), root);
     }
 
@@ -102,7 +106,7 @@ public record ClusterDirectory(Path root) {
     public void writeTimings(Timings timings) throws IOException {
         for (Path nodeDirectory : listNodeDirectories(NodeRole.COORDINATOR)) {
             Path file = NodeRole.COORDINATOR.getConfigFile(nodeDirectory);
-            CoordinatorConfig.load(file).withTimings(timings).save(file);
+            new ConfigEditor(file).updateCoordinator(config -> config.withTimings(timings));
         }
     }
 
@@ -134,13 +138,36 @@ public record ClusterDirectory(Path root) {
                 .toList();
     }
 
-    /** Makes {@code directory} a self-contained worker with {@code config}, and returns its configuration file. */
-    static Path writeWorkerConfig(WorkerConfig config, Path directory) throws IOException {
+    /** Writes the self-contained directory of a worker that {@code config} derives from the template, and returns its file. */
+    Path writeAddedWorker(WorkerConfig config) throws IOException {
+        Path directory = getAddedWorkerDirectory(config.name());
         Path file = NodeRole.WORKER.getConfigFile(directory);
-        config.withTls(copyTls(config.tls(), directory))
-                .withDataDirectory(directory.resolve(DATA_DIRECTORY_NAME))
-                .save(file);
+        new ConfigEditor(file)
+                .writeWorker(
+                        NodeRole.WORKER.getConfigFile(getWorkerTemplateDirectory()), relocateWorker(config, directory));
         return file;
+    }
+
+    /** Returns the latest issue time of the tokens of {@code workerName} in this directory. */
+    OptionalLong findLatestIssueTimeMs(String workerName) throws IOException {
+        return findLatestIssueTimeMs(listWorkerConfigFiles(), workerName);
+    }
+
+    static OptionalLong findLatestIssueTimeMs(List<Path> workerFiles, String workerName) {
+        return workerFiles.stream()
+                .filter(Files::exists)
+                .flatMap(file ->
+                        WorkerCredential.parseToken(
+                                WorkerConfig.load(file, Optional.of(workerName)).token())
+                                .stream())
+                .filter(credential -> credential.subject().equals(workerName))
+                .mapToLong(WorkerCredential::issuedAtMs)
+                .max();
+    }
+
+    private static WorkerConfig relocateWorker(WorkerConfig config, Path directory) throws IOException {
+        return config.withTls(copyTls(config.tls(), directory))
+                .withDataDirectory(directory.resolve(DATA_DIRECTORY_NAME));
     }
 
     /** Writes {@code config} and its trusted certificate to {@code directory}, and returns the configuration file. */

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,7 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
      * @param lostSinceMs requests and verdicts after this time are lost
      * @param mainlineCommit the last commit of the mainline that the backup knows; null without a repository
      * @param archivedDirectories the previous state of the coordinators
+     * @param stateDirectory holds the restored state, and must be the data directory of {@code stateCoordinator}
      */
     record Report(
             String clusterId,
@@ -39,13 +39,15 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             long finalChangeCount,
             int cancelledBuildCount,
             long fundingDelayMs,
-            List<String> archivedDirectories) {}
+            List<String> archivedDirectories,
+            String stateCoordinator,
+            String stateDirectory) {}
 
     Report restoreBackup(Path archive) throws IOException {
         requireStoppedNodes();
         try (RestoredQueue queue =
                 RestoredQueue.loadBackup(archive, loadCoordinators().get(0), clock)) {
-            replaceClusterId(UUID.randomUUID().toString());
+            replaceClusterId(CoordinatorConfig.createRestoredClusterId());
             List<CoordinatorConfig> coordinators = loadCoordinators();
             CoordinatorConfig first = coordinators.get(0);
             String suffix = ".before-restore-" + clock.millis();
@@ -53,13 +55,12 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
             for (CoordinatorConfig coordinator : coordinators) {
                 CoordinatorStorage.archiveStorage(coordinator, suffix)
                         .ifPresent(path -> archivedDirectories.add(path.toString()));
-                if (coordinator.nodeId().equals(first.nodeId())) {
-                    CoordinatorStorage.createStorage(first, queue.getStore());
-                }
             }
+            // Coordinators of different machines can have the same data directory, so all are archived first.
+            CoordinatorStorage.createStorage(first, queue.getStore());
             return new Report(
                     first.clusterId(),
-                    queue.getMetadata().createdAtMs(),
+                    queue.getBackupTimeMs(),
                     queue.getStore().getView().getMainline().getCommit(),
                     queue.getStore().getView().getPendingAndHeldChanges().stream()
                             .map(change -> change.getId().value())
@@ -67,7 +68,9 @@ record ClusterRestorer(ClusterDirectory directory, Clock clock) {
                     queue.getMetadata().finalChangeCount(),
                     queue.getCancelledBuildCount(),
                     queue.getLeaseMs() + first.timings().leaseMargin().toMillis(),
-                    archivedDirectories);
+                    archivedDirectories,
+                    first.nodeId(),
+                    first.dataDirectory().toString());
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.mergeq.config.CodeHostConfig;
 import io.mergeq.config.CodeHostCredentials;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.LandingConfig;
 import io.mergeq.config.PrivateFiles;
@@ -50,7 +51,8 @@ record ConnectionWriter(LocalNode node) {
         if (stored.repository().equals(Optional.of(localRepository))) {
             return false;
         }
-        stored.withRepository(localRepository).save(NodeRole.COORDINATOR.getConfigFile(node.directory()));
+        new ConfigEditor(NodeRole.COORDINATOR.getConfigFile(node.directory()))
+                .updateCoordinator(config -> config.withRepository(localRepository));
         return true;
     }
 

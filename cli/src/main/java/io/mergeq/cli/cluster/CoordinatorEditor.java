@@ -18,6 +18,7 @@ import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.ServerTls;
 import io.mergeq.config.WorkerConfig;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -64,8 +65,28 @@ final class CoordinatorEditor {
         return firstCoordinator.tls().isEmpty();
     }
 
-    boolean containsCoordinator(String name) {
-        return coordinators.values().stream().anyMatch(config -> config.nodeId().equals(name));
+    /** Returns whether {@code name} is a coordinator, or one whose replacement was interrupted. */
+    boolean isReplaceable(String name) throws IOException {
+        return coordinators.values().stream().anyMatch(config -> config.nodeId().equals(name))
+                || (Files.exists(directory.root().resolve(name + REMOVED_SUFFIX))
+                        && Files.exists(getStagingDirectory(chooseName())));
+    }
+
+    /** Returns the URLs at which the files of the coordinators and the administrator expect a coordinator. */
+    List<URI> listUrls() {
+        return Stream.concat(
+                        ClientConfig.load(directory.getClientConfigFile()).urls().stream(),
+                        coordinators.values().stream().map(config -> config.getHttpUrl(config.getSelf())))
+                .distinct()
+                .toList();
+    }
+
+    private String chooseName() throws IOException {
+        return NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1);
+    }
+
+    private Path getStagingDirectory(String name) {
+        return directory.root().resolve(name + ".tmp");
     }
 
     /** Chooses the name and the ports of a new coordinator. The name stays the same until its directory exists. */
@@ -78,10 +99,12 @@ final class CoordinatorEditor {
         if (basePort.orElse(0) >= HostPort.MAX_PORT) {
             throw new CommandException(ExitStatus.USAGE_ERROR, "--base-port must be less than " + HostPort.MAX_PORT);
         }
+        String name = chooseName();
+        // An interrupted command may have written this peer already.
         List<HostPort> usedAddresses = firstCoordinator.peers().stream()
+                .filter(peer -> !peer.id().equals(name))
                 .flatMap(peer -> Stream.of(peer.httpAddress(), peer.grpcAddress()))
                 .toList();
-        String name = NodeRole.COORDINATOR + "-" + (findHighestNumber() + 1);
         Stream<Integer> defaultPorts = isLocalCluster()
                 ? Stream.generate(() -> LoopbackPorts.findFreeRange(ClusterDefinition.PORTS_PER_COORDINATOR))
                 : Stream.iterate(
@@ -99,7 +122,7 @@ final class CoordinatorEditor {
 
     /** Returns the directory of {@code added}, which is a copy of another coordinator's without its data and logs. */
     Path addCoordinator(Peer added, List<String> removedNames) throws IOException {
-        Path staging = directory.root().resolve(added.id() + ".tmp");
+        Path staging = getStagingDirectory(added.id());
         PrivateFiles.createDirectories(staging);
         List<Peer> peers = updatePeers(List.of(added), removedNames);
         try (Stream<Path> files =
@@ -123,9 +146,9 @@ final class CoordinatorEditor {
                     added.grpcAddress().host(),
                     firstCoordinator.tls().get().trust()));
         }
-        Path result = Files.move(staging, directory.root().resolve(added.id()));
+        // The new directory comes last, because a repeated command chooses another name once it exists.
         archiveDirectories(removedNames);
-        return result;
+        return Files.move(staging, directory.root().resolve(added.id()));
     }
 
     void removeCoordinators(List<String> names) throws IOException {

@@ -52,7 +52,7 @@ final class NewCoordinatorOptions {
                 throw new CommandException(
                         ExitStatus.USAGE_ERROR, "--host is required for a cluster on several machines");
             }
-            if (replacedName != null && !editor.containsCoordinator(replacedName)) {
+            if (replacedName != null && !editor.isReplaceable(replacedName)) {
                 throw new CommandException(
                         ExitStatus.NEGATIVE_RESULT, directory.root() + " has no coordinator " + replacedName);
             }

@@ -44,6 +44,7 @@ final class RecoverCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         try (FileChannel unused = directory.acquireLock()) {
             CoordinatorEditor editor = new CoordinatorEditor(directory);
+            editor.createClient().requireNoAnswer(editor.listUrls(), lostNames);
             RecoveryReport report =
                     editor.createClient().getMembership().recoverCluster(new RecoveryRequest(lostNames, confirmed));
             if (confirmed) {

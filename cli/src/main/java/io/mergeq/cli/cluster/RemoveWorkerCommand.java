@@ -1,20 +1,18 @@
 package io.mergeq.cli.cluster;
 
+import com.google.common.primitives.Longs;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.RevocationsFile;
-import io.mergeq.config.UsersFile;
-import io.mergeq.config.WorkerConfig;
-import io.mergeq.config.WorkerCredential;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,15 +41,19 @@ final class RemoveWorkerCommand implements Callable<Integer> {
         ClusterDirectory directory = directoryOption.requireCluster();
         List<String> files = new ArrayList<>();
         try (FileChannel unused = directory.acquireLock()) {
-            if (!force && directory.listWorkerConfigFiles().stream().noneMatch(this::holdsToken)) {
+            OptionalLong issuedAtMs = directory.findLatestIssueTimeMs(name);
+            if (!force && issuedAtMs.isEmpty()) {
                 throw new CommandException(
                         ExitStatus.NEGATIVE_RESULT,
                         directory.root() + " holds no token of worker '" + name
                                 + "'; if its files were moved away, add --force");
             }
             for (Credentials credentials : directory.loadCoordinatorCredentials()) {
-                Path file = RevocationsFile.getPath(((UsersFile) credentials.users()).getPath());
-                RevocationsFile.addRevocation(file, name, System.currentTimeMillis());
+                Path file = RevocationsFile.getPath(credentials.getUsersFile());
+                // A token can be from the future: a clock was ahead at its issue, or at the previous revocation.
+                long previousTimeMs = credentials.revocationTimesMs().get().getOrDefault(name, 0L);
+                RevocationsFile.addRevocation(
+                        file, name, Longs.max(System.currentTimeMillis(), issuedAtMs.orElse(0), previousTimeMs + 1));
                 files.add(file.toString());
             }
         }
@@ -61,12 +63,5 @@ final class RemoveWorkerCommand implements Callable<Integer> {
                         "Revoked worker %s. If the coordinators run on other machines, copy %s to each.%n",
                         name, files.get(0)));
         return ExitStatus.SUCCESS;
-    }
-
-    private boolean holdsToken(Path configFile) {
-        return WorkerCredential.parseToken(
-                        WorkerConfig.load(configFile, Optional.of(name)).token())
-                .filter(credential -> credential.subject().equals(name))
-                .isPresent();
     }
 }

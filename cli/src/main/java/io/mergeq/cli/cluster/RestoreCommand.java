@@ -49,6 +49,9 @@ public final class RestoreCommand implements Callable<Integer> {
                     "To list the changes that landed since: git log --grep='^%s' %s..HEAD%n",
                     SquashedMessage.CHANGE_ID_PREFIX, report.mainlineCommit());
         }
+        writer.printf(
+                "The restored state is in %s, which must be the data directory of %s.%n",
+                report.stateDirectory(), report.stateCoordinator());
         report.archivedDirectories().forEach(path -> writer.println("Kept the previous state in " + path));
         writer.printf(
                 "Start every node from its updated directory. Builds resume %d s later.%n",

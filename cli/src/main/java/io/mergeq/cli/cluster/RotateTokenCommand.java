@@ -3,6 +3,7 @@ package io.mergeq.cli.cluster;
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.OutputOptions;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.PeerTokens;
 import io.mergeq.config.Token;
@@ -69,10 +70,8 @@ final class RotateTokenCommand implements Callable<Integer> {
             }
             PeerTokens tokens = applyStep(credentials.peerTokens());
             for (LocalNode node : nodes) {
-                node.coordinator()
-                        .orElseThrow()
-                        .withPeerTokens(tokens)
-                        .save(NodeRole.COORDINATOR.getConfigFile(node.directory()));
+                new ConfigEditor(NodeRole.COORDINATOR.getConfigFile(node.directory()))
+                        .updateCoordinator(config -> config.withPeerTokens(tokens));
             }
             if (step == Step.SWITCH) {
                 List<Path> files = reissueWorkerTokens(directory);
@@ -127,8 +126,8 @@ final class RotateTokenCommand implements Callable<Integer> {
                     .findSignedCredential(config.token().value())
                     .filter(signed -> !credentials.isRevoked(signed));
             if (credential.isPresent()) {
-                config.withIdentity(config.name(), credential.get().createToken(credentials.peerToken()))
-                        .save(file);
+                Token token = credential.get().createToken(credentials.peerToken());
+                new ConfigEditor(file).updateWorker(stored -> stored.withIdentity(stored.name(), token));
                 files.add(file);
             }
         }

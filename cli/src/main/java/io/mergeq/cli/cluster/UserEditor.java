@@ -2,6 +2,7 @@ package io.mergeq.cli.cluster;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Role;
 import io.mergeq.config.User;
@@ -20,7 +21,7 @@ final class UserEditor {
     UserEditor(ClusterDirectory directory) throws IOException {
         for (Path nodeDirectory : directory.listNodeDirectories(NodeRole.COORDINATOR)) {
             CoordinatorConfig config = CoordinatorConfig.load(NodeRole.COORDINATOR.getConfigFile(nodeDirectory));
-            Path file = ((UsersFile) config.credentials().users()).getPath();
+            Path file = config.credentials().getUsersFile();
             usersByFile.put(file, new ArrayList<>(UsersFile.load(file)));
         }
     }
@@ -57,7 +58,7 @@ final class UserEditor {
 
     private void saveFiles() throws IOException {
         for (Map.Entry<Path, List<User>> entry : usersByFile.entrySet()) {
-            UsersFile.save(entry.getKey(), entry.getValue());
+            new ConfigEditor(entry.getKey()).setUsers(entry.getValue());
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.mergeq.cli.cluster;
 
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,8 @@ record WorkerReadLimits(ClusterDirectory directory) {
             if (build.isPresent() && build.get().maxReadsPerSecond().isEmpty()) {
                 // Any number of machines and CI jobs may use the template, so it gets the minimum.
                 int share = file.equals(templateFile) ? 1 : Math.max(1, totalReadsPerSecond / workerCount);
-                worker.withBuild(build.get().withMaxReadsPerSecond(share)).save(file);
+                new ConfigEditor(file)
+                        .updateWorker(stored -> stored.withBuild(build.get().withMaxReadsPerSecond(share)));
                 modified = true;
             }
         }

@@ -6,18 +6,24 @@ import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.testing.CommandResult;
 import io.mergeq.cli.testing.InProcessCommands;
 import io.mergeq.config.ClientConfig;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
+import io.mergeq.config.Peer;
 import io.mergeq.config.Role;
+import io.mergeq.config.Token;
 import io.mergeq.config.User;
 import io.mergeq.config.WorkerConfig;
+import io.mergeq.config.WorkerCredential;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +138,108 @@ class ClusterCommandTest {
                         .values())
                 .map(User::name)
                 .containsExactly("admin");
+    }
+
+    @Test
+    void rotationChangesOnlyTheTokens() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path configFile = root.resolve("coordinator-1/coordinator.yaml");
+        Files.move(configFile.resolveSibling("users.yaml"), root.resolve("shared-users.yaml"));
+        String edited = "# The first machine.\n"
+                + Files.readString(configFile)
+                        .replace("./users.yaml", "../shared-users.yaml # Shared.")
+                        .replace("credentials:\n", "credentials: # Secret.\n  # Rotated yearly.\n")
+                        .replace("./data", "~/mergeq-data");
+        Files.writeString(configFile, "\uFEFF" + edited.replace("\n", "\r\n"));
+        String oldToken =
+                CoordinatorConfig.load(configFile).credentials().peerToken().value();
+
+        List.of("begin", "switch", "finish")
+                .forEach(step -> runClusterCommand("rotate-token", step).assertSuccess());
+
+        String newToken =
+                CoordinatorConfig.load(configFile).credentials().peerToken().value();
+        assertThat(newToken).isNotEqualTo(oldToken);
+        assertThat(configFile).hasContent(edited.replace(oldToken, newToken));
+        assertThat(configFile.resolveSibling("users.yaml")).doesNotExist();
+    }
+
+    @Test
+    void addedWorkerKeepsThePathsAndCommentsOfTheTemplate() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Files.writeString(root.resolve("worker/worker.yaml"), """
+                build:
+                  repository_url: ~/repository.git
+                  command: |
+                    make all # Not a comment of the file.
+                    make test
+                  sandbox:
+                    readable_paths:
+                      # Maven
+                      - ~/.m2/settings.xml # Mirrors.
+                      - ../tools
+                    writable_paths: [~/cache] # Shared.
+                """, StandardOpenOption.APPEND);
+
+        runClusterCommand("add-worker", "builder").assertSuccess();
+        runClusterCommand("rotate-token", "begin").assertSuccess();
+        runClusterCommand("rotate-token", "switch").assertSuccess();
+
+        Path file = root.resolve("workers/builder/worker.yaml");
+        assertThat(file)
+                .content()
+                .contains(
+                        "name: builder",
+                        "~/repository.git",
+                        "# Maven",
+                        "~/.m2/settings.xml # Mirrors.",
+                        "[~/cache] # Shared.",
+                        root.resolve("tools").toString());
+        assertThat(WorkerConfig.load(file).build().orElseThrow().command())
+                .isEqualTo("make all # Not a comment of the file.\nmake test\n");
+    }
+
+    @Test
+    void userCommandsKeepCommentsAndSymbolicLinks() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        Path link = root.resolve("coordinator-1/users.yaml");
+        Path target = Files.move(link, root.resolve("shared-users.yaml"));
+        Files.createSymbolicLink(link, target);
+        Files.writeString(target, Files.readString(target).replace("name: admin", "name: admin # On call."));
+
+        runClusterCommand("add-user", "aaron").assertSuccess();
+
+        assertThat(target).content().contains("name: admin # On call.", "name: aaron");
+    }
+
+    @Test
+    void revokesTokensThatWereIssuedInTheFuture() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        runClusterCommand("add-worker", "builder").assertSuccess();
+        Credentials credentials =
+                new ClusterDirectory(root).loadCoordinatorCredentials().get(0);
+        Token token = new WorkerCredential(
+                        WorkerCredential.Kind.WORKER, "builder", System.currentTimeMillis() + 3_600_000)
+                .createToken(credentials.peerToken());
+        new ConfigEditor(root.resolve("workers/builder/worker.yaml"))
+                .updateWorker(config -> config.withIdentity("builder", token));
+        runClusterCommand("add-worker", "builder").assertSuccess();
+
+        runClusterCommand("remove-worker", "builder").assertSuccess();
+
+        assertThat(credentials.isWorkerToken(token.value())).isFalse();
+    }
+
+    @Test
+    void interruptedAdditionChoosesTheSameCoordinatorAgain() throws IOException {
+        runClusterCommand("init", "a.invalid").assertSuccess();
+        ClusterDirectory directory = new ClusterDirectory(root);
+        Peer added = new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty());
+        Path addedDirectory = new CoordinatorEditor(directory).addCoordinator(added, List.of());
+        Files.move(addedDirectory, Path.of(addedDirectory + ".tmp"));
+
+        assertThat(new CoordinatorEditor(directory).defineCoordinator("b.invalid", Optional.empty()))
+                .isEqualTo(added);
     }
 
     private CommandResult runClusterCommand(String subcommand, String... arguments) {

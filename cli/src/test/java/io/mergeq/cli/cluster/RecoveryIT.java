@@ -12,11 +12,16 @@ import io.mergeq.api.ApiException;
 import io.mergeq.api.BuildDetail;
 import io.mergeq.api.ChangeState;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.api.RecoveryRequest;
 import io.mergeq.api.client.QueueClient;
 import io.mergeq.cli.testing.ProcessCluster;
+import io.mergeq.config.ClientConfig;
 import io.mergeq.config.ClusterDefinition;
+import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
+import io.mergeq.config.PeerTokens;
 import io.mergeq.config.Timings;
+import io.mergeq.config.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -162,6 +167,48 @@ class RecoveryIT {
                 .isGreaterThan(
                         TIMINGS.leaseDuration().plus(TIMINGS.leaseMargin()).toMillis());
         assertThat(Long.parseLong(build.id().substring(1))).isGreaterThan(1_000_000);
+    }
+
+    @Test
+    void restoreKeepsItsStateIfTheCoordinatorsHaveTheSameDataDirectory() throws IOException {
+        Path backup = directory.resolve("backup.zip");
+        cluster.runCommand("backup", backup).assertSuccess();
+        cluster.killAllNodes();
+        Path dataDirectory = directory.resolve("state");
+        for (Path nodeDirectory : new ClusterDirectory(root).listNodeDirectories(NodeRole.COORDINATOR)) {
+            new ConfigEditor(nodeDirectory.resolve("coordinator.yaml"))
+                    .updateCoordinator(config -> config.withDataDirectory(dataDirectory));
+        }
+
+        JsonNode report = runMergeq("restore", backup, "--data-dir", root, "--json")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(report.get("archived_directories")).isEmpty();
+        assertThat(report.get("lost_since_ms").asLong())
+                .isLessThan(Files.getLastModifiedTime(backup).toMillis());
+        assertThat(dataDirectory.resolve("raft/snapshots")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void recoveryIsRefusedWhileALostCoordinatorAnswersClients() throws IOException {
+        // It reaches no peer, and no peer reaches it.
+        cluster.killNode("coordinator-1");
+        Path configFile = root.resolve("coordinator-1/coordinator.yaml");
+        new ConfigEditor(configFile)
+                .updateCoordinator(config -> config.withPeerTokens(PeerTokens.of(Token.generate())));
+        LocalNode node = LocalNode.load(NodeRole.COORDINATOR, configFile.getParent());
+        NodeSpawner.spawnNode(node, NodeLifetime.OWNED);
+        ClientConfig config = ClientConfig.load(root.resolve("client.yaml"));
+        QueueClient isolatedClient = new QueueClient(
+                new ClientConfig(List.of(node.findUrl().orElseThrow()), config.token(), config.tls()),
+                Duration.ofSeconds(60));
+
+        assertThatThrownBy(() -> isolatedClient
+                        .getMembership()
+                        .recoverCluster(new RecoveryRequest(List.of("coordinator-2", "coordinator-3"), true)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.MEMBERSHIP_REFUSED)
+                .hasMessageContaining("are running");
     }
 
     private String loadClusterId() {

@@ -2,6 +2,8 @@ package io.mergeq.coordinator.auth;
 
 import io.mergeq.api.ApiException;
 import io.mergeq.api.ErrorCode;
+import io.mergeq.config.ConfigException;
+import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.Token;
 import io.mergeq.config.TokenHash;
@@ -10,7 +12,6 @@ import io.mergeq.coordinator.auth.SessionCipher.Session;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, which are permanent or belong to a session, and issues sessions. It is thread-safe. */
 public final class Authenticator {
@@ -26,11 +27,21 @@ public final class Authenticator {
     private final InstantSource clock;
 
     public Authenticator(Credentials credentials, SessionRevocations revocations, InstantSource clock) {
+        this(credentials, revocations, clock, "");
+    }
+
+    /** A backup lacks later sign-outs, so a restored cluster accepts no session of its predecessor. */
+    public Authenticator(CoordinatorConfig config, SessionRevocations revocations, InstantSource clock) {
+        this(config.credentials(), revocations, clock, config.isRestored() ? config.clusterId() : "");
+    }
+
+    private Authenticator(
+            Credentials credentials, SessionRevocations revocations, InstantSource clock, String sessionScope) {
         this.revocations = revocations;
         this.credentials = credentials;
-        this.cipher = new SessionCipher(credentials.peerToken());
+        this.cipher = new SessionCipher(credentials.peerToken(), sessionScope);
         this.acceptedCiphers = credentials.peerTokens().listAcceptedTokens().stream()
-                .map(SessionCipher::new)
+                .map(token -> new SessionCipher(token, sessionScope))
                 .toList();
         this.clock = clock;
     }
@@ -84,15 +95,13 @@ public final class Authenticator {
 
     private Identity identifyToken(String token) {
         if (!isSessionToken(token)) {
-            return identifyUser(credentials.findUser(token).orElse(null));
+            return identifyUser(new Token(token).computeHash());
         }
         Session session = decryptSession(token);
         if (revocations.isRevoked(SessionCipher.getSessionId(token))) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the session was signed out; sign in again");
         }
-        return session.tokenHash() == null
-                ? session.identity()
-                : identifyUser(credentials.users().getUsersByTokenHash().get(new TokenHash(session.tokenHash())));
+        return session.tokenHash() == null ? session.identity() : identifyUser(new TokenHash(session.tokenHash()));
     }
 
     private Session decryptSession(String token) {
@@ -105,7 +114,14 @@ public final class Authenticator {
                         "the session has expired or belongs to another cluster; sign in again"));
     }
 
-    private static Identity identifyUser(@Nullable User user) {
+    private Identity identifyUser(TokenHash tokenHash) {
+        User user;
+        try {
+            user = credentials.users().getUsersByTokenHash().get(tokenHash);
+        } catch (ConfigException e) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "this coordinator cannot read its users file; its log names the cause");
+        }
         if (user == null) {
             throw new ApiException(ErrorCode.UNAUTHENTICATED, "the token belongs to no user of this cluster");
         }

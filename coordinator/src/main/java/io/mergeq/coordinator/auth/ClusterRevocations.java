@@ -1,6 +1,5 @@
 package io.mergeq.coordinator.auth;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -16,36 +15,27 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicates revocations as a grow-only set: a write goes to a majority of the coordinators, and so does a read. Requests
+ * Replicates revocations outside the log, as rules versions below 4 require. They are a grow-only set: a write goes to a majority of the coordinators, and so does a read. Requests
  * share a read for {@link #READ_LEASE}, and a write returns only after every earlier lease has ended.
  */
-public final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceImplBase
-        implements SessionRevocations, AutoCloseable {
+final class ClusterRevocations extends RevocationServiceGrpc.RevocationServiceImplBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterRevocations.class);
     private static final Duration READ_LEASE = Duration.ofMillis(500);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
-
-    /** Repairs the copy of a coordinator that was down or lost its disk, even if it serves no session. */
-    private static final long REPAIR_INTERVAL_MS = 10_000;
 
     private static final int MAX_REVOCATION_COUNT = 50_000;
 
     private final RevocationFile file;
     private final NodeTransport transport;
-    private final ScheduledExecutorService repairThread =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setNameFormat("mergeq-revocations")
-                    .setDaemon(true)
-                    .build());
+
     private CompletableFuture<Boolean> lastRead = CompletableFuture.completedFuture(false);
     private long leaseEndNs = System.nanoTime();
 
@@ -55,18 +45,19 @@ public final class ClusterRevocations extends RevocationServiceGrpc.RevocationSe
     }
 
     /** Opens the copy in {@code dataDirectory}, and adds its service to {@code transport}. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A read reports its failure as a value, and the next one repeats it.
-    public static ClusterRevocations open(Path dataDirectory, NodeTransport transport) throws IOException {
-        ClusterRevocations revocations =
-                new ClusterRevocations(new RevocationFile(dataDirectory, InstantSource.system()), transport);
+    static ClusterRevocations open(Path dataDirectory, NodeTransport transport) throws IOException {
+        ClusterRevocations revocations = new ClusterRevocations(
+                new RevocationFile(
+                        dataDirectory,
+                        InstantSource.system(),
+                        !transport.getPeerIds().isEmpty()),
+                transport);
         transport.addPeerService(revocations);
-        revocations.repairThread.scheduleWithFixedDelay(
-                revocations::shareRead, REPAIR_INTERVAL_MS, REPAIR_INTERVAL_MS, TimeUnit.MILLISECONDS);
+
         return revocations;
     }
 
-    @Override
-    public void revokeSession(String sessionId, long expiresAtMs) {
+    void revokeSession(String sessionId, long expiresAtMs) {
         if (file.getEntries().size() >= MAX_REVOCATION_COUNT) {
             throw new ApiException(
                     ErrorCode.OVERLOADED, MAX_REVOCATION_COUNT + " signed-out sessions have not expired yet");
@@ -80,17 +71,21 @@ public final class ClusterRevocations extends RevocationServiceGrpc.RevocationSe
         Uninterruptibles.sleepUninterruptibly(READ_LEASE);
     }
 
-    @Override
-    public boolean awaitCurrentState(Duration timeout) {
-        return shareRead()
-                .copy()
-                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+    /** Stores a committed revocation where possible, for a coordinator that restarts and cannot replay its log without a quorum. */
+    void copyRevocation(String sessionId, long expiresAtMs) {
+        Map<String, Long> additions = Map.of(sessionId, expiresAtMs);
+        if (file.getEntries().size() < MAX_REVOCATION_COUNT && tryStore(additions)) {
+            var unused = exchangeWithMajority(additions);
+        }
     }
 
-    @Override
-    public boolean isRevoked(String sessionId) {
-        return file.getEntries().containsKey(sessionId);
+    Set<String> getSessionIds() {
+        return file.getEntries().keySet();
+    }
+
+    /** Completes with whether this coordinator has every revocation that was acknowledged before the call. */
+    CompletableFuture<Boolean> readMajority() {
+        return exchangeWithMajority(Map.of());
     }
 
     @Override
@@ -103,16 +98,12 @@ public final class ClusterRevocations extends RevocationServiceGrpc.RevocationSe
         observer.onCompleted();
     }
 
-    @Override
-    public void close() {
-        repairThread.shutdownNow();
-    }
-
-    private synchronized CompletableFuture<Boolean> shareRead() {
+    /** Like {@link #readMajority}. The caller must not complete the result. */
+    synchronized CompletableFuture<Boolean> shareRead() {
         long nowNs = System.nanoTime();
         if (nowNs - leaseEndNs >= 0) {
             leaseEndNs = nowNs + READ_LEASE.toNanos();
-            lastRead = exchangeWithMajority(Map.of());
+            lastRead = readMajority();
         }
         return lastRead;
     }

@@ -39,10 +39,11 @@ final class SessionCipher {
      */
     record Session(Identity identity, @Nullable String tokenHash, long expiresAtMs) {}
 
-    SessionCipher(Token peerToken) {
+    /** Sessions of one {@code scope} are invalid in another. */
+    SessionCipher(Token peerToken, String scope) {
         key = new SecretKeySpec(
                 Hashing.hmacSha256(peerToken.value().getBytes(UTF_8))
-                        .hashString(TOKEN_PREFIX, UTF_8)
+                        .hashString(TOKEN_PREFIX + scope, UTF_8)
                         .asBytes(),
                 "AES");
     }

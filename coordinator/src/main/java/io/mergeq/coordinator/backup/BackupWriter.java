@@ -6,7 +6,6 @@ import io.mergeq.coordinator.ServiceUnavailableException;
 import io.mergeq.coordinator.storage.PreparedSnapshot;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Clock;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -14,7 +13,7 @@ import java.util.concurrent.Semaphore;
 public final class BackupWriter {
     private final QueueService service;
     private final CoordinatorConfig config;
-    private final Clock clock;
+
     private final Semaphore permit = new Semaphore(1);
 
     /** Opens the destination of a backup. */
@@ -22,10 +21,9 @@ public final class BackupWriter {
         OutputStream openOutput() throws IOException;
     }
 
-    public BackupWriter(QueueService service, CoordinatorConfig config, Clock clock) {
+    public BackupWriter(QueueService service, CoordinatorConfig config) {
         this.service = service;
         this.config = config;
-        this.clock = clock;
     }
 
     /** Writes an archive with every command committed before this call. Opens the output only once the state is verified. */
@@ -34,16 +32,15 @@ public final class BackupWriter {
             throw new ServiceUnavailableException(
                     ServiceUnavailableException.Reason.OVERLOADED, "another backup is in progress");
         }
-        try (ScratchDirectory directory =
-                ScratchDirectory.create(config.dataDirectory().resolve("backup"))) {
-            long createdAtMs = clock.millis();
+        try (ScratchDirectory directory = ScratchDirectory.create(config.dataDirectory(), "backup")) {
+
             PreparedSnapshot snapshot = service.prepareSnapshot().join();
             List<String> fileNames = snapshot.writeVerifiedFiles(directory.path());
             BackupArchive.writeArchive(
                     new BackupMetadata(
                             BackupMetadata.FORMAT_VERSION,
                             config.clusterId(),
-                            createdAtMs,
+                            snapshot.getTimeMs(),
                             snapshot.getPendingChangeCount(),
                             snapshot.getFinalChangeCount(),
                             fileNames),

@@ -26,6 +26,7 @@ public final class RestoredQueue implements Closeable {
     private final BackupMetadata metadata;
     private final int cancelledBuildCount;
     private final long leaseMs;
+    private final long queueTimeMs;
 
     private RestoredQueue(ScratchDirectory directory, Path archive, long configuredLeaseMs, long nowMs)
             throws IOException {
@@ -38,14 +39,20 @@ public final class RestoredQueue implements Closeable {
             SlotLedger ledger = store.getView().getLedger();
             cancelledBuildCount = ledger.getChargedBuilds().size();
             leaseMs = EpochCommands.computeLeaseMs(ledger, configuredLeaseMs);
-            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(nowMs, ledger, leaseMs));
+            // The local clock may be ahead, and the queue's time never falls, so the entry has the backup's time. The
+            // first leader
+            // starts a further epoch at the cluster's time, and that one skips the ids and cursors.
+            queueTimeMs = store.getView().getTimeMs();
+            long epoch = Math.max(nowMs, queueTimeMs + 1);
+            List<Command> commands = new ArrayList<>(EpochCommands.createCommands(epoch, ledger, leaseMs));
             // The pause directly follows StartEpoch, because a finished build can land a change.
             commands.add(
                     1,
                     new Control.PauseLanding(
                             "restored from a backup; cancel again what was cancelled after the backup, then resume",
                             "restore"));
-            store.applyEntry(new CommandBatch(nowMs, commands), transition -> {});
+            store.applyEntry(new CommandBatch(queueTimeMs, commands), transition -> {});
+
         } catch (RuntimeException e) {
             store.close();
             throw new IOException("cannot load " + archive + ": " + e.getMessage(), e);
@@ -54,8 +61,7 @@ public final class RestoredQueue implements Closeable {
 
     /** Verifies and loads {@code archive}, in a temporary subdirectory of a coordinator's data directory. */
     public static RestoredQueue loadBackup(Path archive, CoordinatorConfig config, Clock clock) throws IOException {
-        ScratchDirectory directory =
-                ScratchDirectory.create(config.dataDirectory().resolve("restore"));
+        ScratchDirectory directory = ScratchDirectory.create(config.dataDirectory(), "restore");
         try {
             return new RestoredQueue(
                     directory, archive, config.timings().leaseDuration().toMillis(), clock.millis());
@@ -71,6 +77,11 @@ public final class RestoredQueue implements Closeable {
 
     public BackupMetadata getMetadata() {
         return metadata;
+    }
+
+    /** Returns the time of the backup's last entry. Release 0.4 wrote a coordinator's wall time into the metadata. */
+    public long getBackupTimeMs() {
+        return queueTimeMs;
     }
 
     /** Returns the number of builds that held a slot in the backup. */

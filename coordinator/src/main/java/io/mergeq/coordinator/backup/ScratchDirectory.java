@@ -10,7 +10,9 @@ import java.nio.file.Path;
 
 /** A directory that starts empty, whatever a crash left in it, and is deleted when it is closed. */
 record ScratchDirectory(Path path) implements Closeable {
-    static ScratchDirectory create(Path path) throws IOException {
+    /** Creates the directory inside {@code history}, the one part of {@code dataDirectory} that every start discards. */
+    static ScratchDirectory create(Path dataDirectory, String name) throws IOException {
+        Path path = dataDirectory.resolve("history").resolve(name + ".tmp");
         ScratchDirectory directory = new ScratchDirectory(path);
         directory.close();
         PrivateFiles.createDirectories(path);

@@ -129,7 +129,7 @@ public final class HttpServer implements AutoCloseable {
             SessionRevocations revocations,
             Optional<RepositoryServices> repository) {
         Clock clock = Clock.systemUTC();
-        Authenticator authenticator = new Authenticator(config.credentials(), revocations, clock);
+        Authenticator authenticator = new Authenticator(config, revocations, clock);
         ApiRouter router = new ApiRouter(
                 routes,
                 authenticator,
@@ -183,8 +183,8 @@ public final class HttpServer implements AutoCloseable {
         new EventRoutes(service, watcher).registerRoutes(router);
         eventStreams.registerRoutes(router);
         new CoordinatorRoutes(peers).registerRoutes(router);
-        new MembershipRoutes(members).registerRoutes(router);
-        new BackupRoutes(new BackupWriter(service, config, clock)).registerRoutes(router);
+        new MembershipRoutes(members, peers).registerRoutes(router);
+        new BackupRoutes(new BackupWriter(service, config)).registerRoutes(router);
         router.addGet("/v1/user", call -> new UserDetail(call.getUserName(), call.isAdministrator()));
     }
 }

@@ -6,12 +6,12 @@ import io.mergeq.api.ErrorCode;
 import io.mergeq.api.MembershipDetail;
 import io.mergeq.api.RecoveryReport;
 import io.mergeq.api.RecoveryRequest;
-import io.mergeq.protocol.storage.CommandBatchCodec;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.MembershipException;
 import io.mergeq.replication.MembershipService;
 import io.mergeq.replication.RecoveryPlan;
 import io.mergeq.replication.ReplicationException;
+import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lets administrators add, remove and replace coordinators, and recover a cluster that has permanently lost some. */
-record MembershipRoutes(MembershipService members) {
+record MembershipRoutes(MembershipService members, PeerDirectory peers) {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipRoutes.class);
 
     void registerRoutes(ApiRouter router) {
@@ -61,6 +61,13 @@ record MembershipRoutes(MembershipService members) {
     private RecoveryReport recoverCluster(ApiCall call) {
         RecoveryRequest request = call.readBody(RecoveryRequest.class);
         boolean confirmed = Boolean.TRUE.equals(request.confirm());
+        // A coordinator whose gRPC link has failed may still lead the others and serve clients.
+        List<URI> lostUrls = request.lost().stream()
+                .flatMap(name -> peers.findUrl(name).stream())
+                .toList();
+        if (!lostUrls.isEmpty()) {
+            peers.createAnonymousClient(lostUrls.get(0)).requireNoAnswer(lostUrls, request.lost());
+        }
         RecoveryPlan plan = members.recoverCluster(Set.copyOf(request.lost()), confirmed);
         String possibleLoss = describePossibleLoss(plan)
                 + " Running builds are cancelled, and new ones start when every earlier lease has ended.";
@@ -76,10 +83,8 @@ record MembershipRoutes(MembershipService members) {
                     + " erased, damaged or replaced with an older copy.";
         }
         return "The lost coordinators could acknowledge requests without the survivors. Any request or verdict after the survivors' last log entry"
-                + plan.lastEntry()
-                        .map(entry -> ", from "
-                                + Instant.ofEpochMilli(CommandBatchCodec.decodeEntry(entry.toByteArray())
-                                        .timeMs()) + " or later,")
+                + plan.lastEntryTimeMs()
+                        .map(timeMs -> ", from " + Instant.ofEpochMilli(timeMs) + " or later,")
                         .orElse("")
                 + " is lost.";
     }

@@ -3,6 +3,7 @@ package io.mergeq.coordinator.rpc;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.mergeq.config.ConfigException;
 import io.mergeq.config.Credentials;
 import io.mergeq.config.WorkerCredential;
 import io.mergeq.coordinator.lease.WorkerGateway;
@@ -67,10 +68,9 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         @Override
         public void onNext(SessionProto.WorkerMessage encoded) {
             WorkerMessage message = WorkerMessageCodec.decodeMessage(encoded);
-            if (credentials.isRevoked(caller)) {
-                closeCall(() -> call.onError(Status.UNAUTHENTICATED
-                        .withDescription("the token has been revoked")
-                        .asException()));
+            Status authentication = checkCredential();
+            if (!authentication.isOk()) {
+                closeCall(() -> call.onError(authentication.asException()));
                 return;
             }
             loop.execute(() -> {
@@ -92,6 +92,16 @@ public final class WorkerEndpoint extends WorkerServiceGrpc.WorkerServiceImplBas
         @Override
         public void onCompleted() {
             closeCall(call::onCompleted);
+        }
+
+        private Status checkCredential() {
+            try {
+                return credentials.isRevoked(caller)
+                        ? Status.UNAUTHENTICATED.withDescription("the token has been revoked")
+                        : Status.OK;
+            } catch (ConfigException e) {
+                return Status.UNAVAILABLE.withDescription("this coordinator cannot read its revoked workers");
+            }
         }
 
         private WorkerMessage restrictOpening(WorkerMessage message) {

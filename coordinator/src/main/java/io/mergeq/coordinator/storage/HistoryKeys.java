@@ -54,6 +54,10 @@ final class HistoryKeys {
         return ("i" + id.value()).getBytes(StandardCharsets.UTF_8);
     }
 
+    static byte[] createRevocationKey(String sessionId) {
+        return ("v" + sessionId).getBytes(StandardCharsets.UTF_8);
+    }
+
     static long parseNumber(byte[] key) {
         return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
     }

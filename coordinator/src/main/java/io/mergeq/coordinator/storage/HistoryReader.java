@@ -46,4 +46,7 @@ public interface HistoryReader extends SequenceIndex {
     Page<LoggedEvent> listControlEvents(@Nullable Long cursor, int limit);
 
     EventCursors getEventCursors();
+
+    /** Returns whether the user of the session {@code sessionId} has signed out. */
+    boolean isUserSessionRevoked(String sessionId);
 }

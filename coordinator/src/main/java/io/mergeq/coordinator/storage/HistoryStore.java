@@ -132,6 +132,20 @@ final class HistoryStore implements ChangeHistory, HistoryReader, AutoCloseable 
         return eventCursors;
     }
 
+    @Override
+    public boolean isUserSessionRevoked(String sessionId) {
+        try (Access unused = acquireSharedAccess()) {
+            return store.findValue(HistoryKeys.createRevocationKey(sessionId)) != null;
+        }
+    }
+
+    /** A checkpoint may hold the row of a later entry than its snapshot. That entry is committed, so the row is kept. */
+    void revokeUserSession(String sessionId) {
+        try (Access unused = acquireSharedAccess()) {
+            store.putRows(List.of(Map.entry(HistoryKeys.createRevocationKey(sessionId), new byte[0])));
+        }
+    }
+
     void startEpoch(long timeMs) {
         try (Access unused = acquireSharedAccess()) {
             eventCursors = eventCursors.withNewEpoch(timeMs, getLastEventSequence());

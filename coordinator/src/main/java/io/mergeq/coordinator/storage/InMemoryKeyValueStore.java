@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A store on the heap, without threads or native code, for deterministic simulation and tests. */
 final class InMemoryKeyValueStore implements KeyValueStore {
-    private static final String CHECKPOINT_FILE = "history.rows";
+    static final String CHECKPOINT_FILE = "history.rows";
 
     private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 

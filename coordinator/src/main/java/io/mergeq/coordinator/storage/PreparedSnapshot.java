@@ -50,8 +50,12 @@ public final class PreparedSnapshot {
     public List<String> writeVerifiedFiles(Path directory) throws IOException {
         writeTo(directory);
         List<Path> files = StorageFiles.listFiles(directory);
-        files.stream().filter(StorageFiles::isTableFile).forEach(RocksDbKeyValueStore::verifyTableFile);
+        CheckpointVerifier.verifyCheckpoint(directory, files);
         return files.stream().map(file -> String.valueOf(file.getFileName())).toList();
+    }
+
+    public long getTimeMs() {
+        return queue.timeMs();
     }
 
     public int getPendingChangeCount() {

@@ -55,9 +55,14 @@ public final class QueueStore implements AutoCloseable {
 
     /** Creates a store whose history is in {@code workingDirectory}, on the same file system as its snapshots. */
     public static QueueStore openOnDisk(Path workingDirectory) {
+        return openOnDisk(workingDirectory, failure -> {});
+    }
+
+    /** Like {@link #openOnDisk(Path)}. {@code readFailureHandler} receives each failed read of the history, on the reader's thread. */
+    public static QueueStore openOnDisk(Path workingDirectory, Consumer<Throwable> readFailureHandler) {
         try {
             return new QueueStore(
-                    new RocksDbKeyValueStore(workingDirectory),
+                    new RocksDbKeyValueStore(workingDirectory, readFailureHandler),
                     HistoryReader.RETAINED_EVENT_COUNT,
                     HISTORY_BUFFER_CAPACITY);
         } catch (IOException exception) {
@@ -79,6 +84,9 @@ public final class QueueStore implements AutoCloseable {
                 if (command instanceof Command.StartEpoch
                         && !transition.events().isEmpty()) {
                     history.startEpoch(transition.timeMs());
+                }
+                if (command instanceof Command.RevokeUserSession revocation) {
+                    history.revokeUserSession(revocation.sessionId());
                 }
                 history.appendEvents(transition);
                 transitions.add(transition);

@@ -10,16 +10,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -31,9 +30,12 @@ final class RocksDbKeyValueStore implements KeyValueStore {
     private final Path stagingDirectory;
     private final FileChannel directoryLock;
     private final RocksDbSettings settings;
+    private final Consumer<Throwable> readFailureHandler;
     private RocksDB database;
 
-    RocksDbKeyValueStore(Path workingDirectory) throws IOException {
+    /** {@code readFailureHandler} receives each failure of a read, whatever its caller does with it. */
+    RocksDbKeyValueStore(Path workingDirectory, Consumer<Throwable> readFailureHandler) throws IOException {
+        this.readFailureHandler = readFailureHandler;
         databaseDirectory = workingDirectory.resolve("database");
         stagingDirectory = workingDirectory.resolve("checkpoint");
         directoryLock = StorageFiles.lockDirectory(workingDirectory);
@@ -45,23 +47,12 @@ final class RocksDbKeyValueStore implements KeyValueStore {
         database = openDatabase(true);
     }
 
-    /** Throws if a block of the table {@code file} does not match its checksum. */
-    static void verifyTableFile(Path file) {
-        try (Options options = new Options();
-                SstFileReader reader = new SstFileReader(options)) {
-            reader.open(file.toString());
-            reader.verifyChecksum();
-        } catch (RocksDBException exception) {
-            throw new StorageException(file + " is corrupt", exception);
-        }
-    }
-
     @Override
     public byte @Nullable [] findValue(byte[] key) {
         try {
             return database.get(key);
         } catch (RocksDBException exception) {
-            throw createFailure("read", exception);
+            throw reportReadFailure(exception);
         }
     }
 
@@ -194,8 +185,14 @@ final class RocksDbKeyValueStore implements KeyValueStore {
             iterator.status();
             return results;
         } catch (RocksDBException exception) {
-            throw createFailure("read", exception);
+            throw reportReadFailure(exception);
         }
+    }
+
+    private StorageException reportReadFailure(RocksDBException cause) {
+        StorageException failure = createFailure("read", cause);
+        readFailureHandler.accept(failure);
+        return failure;
     }
 
     private StorageException createFailure(String operation, RocksDBException cause) {

@@ -13,8 +13,9 @@ enum StoreBackend {
     }
 
     QueueStore openStore(Path directory, long retainedEventCount) throws IOException {
-        KeyValueStore store =
-                this == IN_MEMORY ? new InMemoryKeyValueStore() : new RocksDbKeyValueStore(directory.resolve("store"));
+        KeyValueStore store = this == IN_MEMORY
+                ? new InMemoryKeyValueStore()
+                : new RocksDbKeyValueStore(directory.resolve("store"), failure -> {});
         // With a small buffer, reads find unwritten, buffered and evicted items.
         return new QueueStore(store, retainedEventCount, this == IN_MEMORY ? 0 : 2);
     }

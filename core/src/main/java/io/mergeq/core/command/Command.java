@@ -62,6 +62,19 @@ public sealed interface Command {
         }
     }
 
+    /** Signs a user's session out. The coordinator's history records it, and the queue's state does not change. */
+    record RevokeUserSession(String sessionId) implements Command {
+        @Override
+        public int getMinRulesVersion() {
+            return RulesVersion.V4;
+        }
+
+        @Override
+        public <X extends Exception> void accept(CommandVisitor<X> visitor) throws X {
+            visitor.visit(this);
+        }
+    }
+
     /** Accepts a change. A retry with the same id and digest succeeds without effect. */
     record SubmitChange(Submission submission) implements Command {
         @Override

@@ -8,6 +8,8 @@ public interface CommandVisitor<X extends Exception> {
 
     void visit(Command.StartEpoch command) throws X;
 
+    void visit(Command.RevokeUserSession command) throws X;
+
     void visit(Command.SubmitChange command) throws X;
 
     void visit(Command.SubmitBranch command) throws X;

@@ -67,11 +67,16 @@ final class AddressTable {
         updateTransport();
     }
 
-    private void updateTransport() {
+    /** Applies the known addresses and removals. */
+    synchronized void updateTransport() {
         transport.updatePeers(
                 Maps.transformValues(
                         table.getContent().getEntriesMap(),
                         address -> new RpcAddress(address.getGrpcHost(), address.getGrpcPort())),
                 incarnations.getRemovedIds());
+    }
+
+    Optional<Throwable> findWriteFailure() {
+        return table.findWriteFailure();
     }
 }

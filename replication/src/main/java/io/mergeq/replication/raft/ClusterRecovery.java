@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergeq.protocol.raft.PeerStateResponse;
+import io.mergeq.replication.LogStateMachine;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.MembershipException;
 import io.mergeq.replication.MembershipService;
@@ -11,6 +12,7 @@ import io.mergeq.replication.ReplicationException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,12 @@ import org.slf4j.LoggerFactory;
  * node with an old log could later conclude that it is the only survivor.
  */
 record ClusterRecovery(
-        RaftNode node, PeerPoller poller, IncarnationTable incarnations, LogCopier copier, LogReader reader) {
+        RaftNode node,
+        PeerPoller poller,
+        IncarnationTable incarnations,
+        LogCopier copier,
+        LogReader reader,
+        LogStateMachine<?> stateMachine) {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
 
     /** See {@link MembershipService#recoverCluster}. */
@@ -48,7 +55,14 @@ record ClusterRecovery(
                 Maps.filterValues(responses, response -> !response.getSupportsEpochs())
                         .keySet(),
                 "must be upgraded first");
+        // The membership no longer names the members that an earlier call has removed.
+        Optional<Long> lossTimeMs = incarnations.findMajorityLossTimeMs(lostIds);
+        if (lossTimeMs.isEmpty() && membership.hasAnyMajority(Sets.union(lostIds, incarnations.getRemovedIds()))) {
+            lossTimeMs = Optional.of(
+                    reader.findLastEntry().map(stateMachine::decodeEntryTimeMs).orElse(0L));
+        }
         if (confirmed) {
+            lossTimeMs.ifPresent(timeMs -> incarnations.recordMajorityLoss(newlyLostIds, timeMs));
             if (!hasLeader) {
                 // Any survivor's disk may be an older copy, so even the loss of a minority can lose committed entries.
                 incarnations.raiseEpoch();
@@ -60,7 +74,7 @@ record ClusterRecovery(
                         ReplicationException.Reason.OUTCOME_UNKNOWN, unansweredIds + " did not confirm the recovery");
             }
         }
-        return new RecoveryPlan(survivorIds, membership.hasAnyMajority(lostIds), reader.findLastEntry());
+        return new RecoveryPlan(survivorIds, lossTimeMs.isPresent(), lossTimeMs.filter(timeMs -> timeMs > 0));
     }
 
     /** Replaces the voters if the survivors are no quorum of them. */

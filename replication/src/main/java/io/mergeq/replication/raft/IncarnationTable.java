@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,8 +81,12 @@ final class IncarnationTable {
         synchronized (this) {
             Map<String, Long> merged = new TreeMap<>(getEntries().getEntriesMap());
             others.getEntriesMap().forEach((memberId, incarnation) -> merged.merge(memberId, incarnation, Math::max));
+            Map<String, Long> lossTimesMs = new TreeMap<>(getEntries().getMajorityLossTimesMsMap());
+            others.getMajorityLossTimesMsMap()
+                    .forEach((memberId, timeMs) -> lossTimesMs.merge(memberId, timeMs, Math::min));
             table.replaceContent(Incarnations.newBuilder()
                     .putAllEntries(merged)
+                    .putAllMajorityLossTimesMs(lossTimesMs)
                     .setEpoch(Math.max(getEpoch(), others.getEpoch()))
                     .build());
         }
@@ -115,6 +120,19 @@ final class IncarnationTable {
         lostIds.add(memberId);
     }
 
+    /** Records that the entries after {@code timeMs} may have been lost with {@code memberIds}. */
+    void recordMajorityLoss(Set<String> memberIds, long timeMs) {
+        mergeEntries(Incarnations.newBuilder()
+                .putAllMajorityLossTimesMs(Maps.asMap(memberIds, memberId -> timeMs))
+                .build());
+    }
+
+    /** Returns the earliest time that {@link #recordMajorityLoss} has recorded for one of {@code memberIds}, on any member. */
+    Optional<Long> findMajorityLossTimeMs(Set<String> memberIds) {
+        return Maps.filterKeys(getEntries().getMajorityLossTimesMsMap(), memberIds::contains).values().stream()
+                .min(Long::compare);
+    }
+
     Set<String> getLostIds() {
         return Set.copyOf(lostIds);
     }
@@ -127,5 +145,9 @@ final class IncarnationTable {
     boolean isActive(String memberId) {
         Long activityNanos = lastActivityNanos.get(memberId);
         return activityNanos != null && System.nanoTime() - activityNanos < activityTimeout.toNanos();
+    }
+
+    Optional<Throwable> findWriteFailure() {
+        return table.findWriteFailure();
     }
 }

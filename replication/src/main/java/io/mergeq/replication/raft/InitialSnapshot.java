@@ -8,11 +8,13 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import io.mergeq.protocol.raft.Incarnations;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.TransportOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * Gives a new cluster its first state. Exactly one member gets the snapshot. The restart gate then lets only that member
@@ -23,15 +25,17 @@ public final class InitialSnapshot {
 
     private InitialSnapshot() {}
 
-    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot. */
-    public static void createStorage(Path directory, TransportOptions cluster, CapturedSnapshot state)
+    /** Creates the Raft {@code directory}, which must not exist, with {@code state} as its snapshot, in {@code epoch}. The first start verifies its content. */
+    public static void createStorage(Path directory, TransportOptions cluster, CapturedSnapshot state, long epoch)
             throws IOException {
         RaftSettings.setSystemProperties();
         StorageIdentity.claimDirectory(Files.createDirectory(directory), cluster);
+        new IncarnationTable(cluster.nodeId(), directory, Duration.ZERO)
+                .mergeEntries(Incarnations.newBuilder().setEpoch(epoch).build());
         RaftOptions options = new RaftOptions();
         options.setSyncMeta(true);
         SnapshotStorage storage = new VerifyingSnapshotStorage(
-                directory.resolve(RaftFiles.SNAPSHOTS_DIRECTORY).toString(), options);
+                directory.resolve(RaftFiles.SNAPSHOTS_DIRECTORY).toString(), options, (stateDirectory, files) -> {});
         SnapshotWriter writer = storage.init(null) ? storage.create() : null;
         if (writer == null) {
             throw new IOException("cannot create a snapshot in " + directory);
@@ -46,7 +50,7 @@ public final class InitialSnapshot {
                 .build();
         SnapshotDirectory snapshot = new SnapshotDirectory(Path.of(writer.getPath()), metadata);
         state.writeTo(Files.createDirectory(snapshot.getStateDirectory()));
-        snapshot.writeManifest().forEach(writer::addFile);
+        snapshot.writeManifest((stateDirectory, files) -> {}).forEach(writer::addFile);
         writer.saveMeta(metadata);
         writer.close();
         Files.createDirectory(directory.resolve(RaftFiles.VOTE_DIRECTORY));

@@ -3,8 +3,7 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,10 +13,9 @@ final class PeriodicTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTasks.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-    // The restart gate, the membership poll, a leadership transfer and the verification of a snapshot each block one
-    // thread.
-    private final ScheduledExecutorService executor =
-            Executors.newScheduledThreadPool(5, new NamedThreadFactory("raft-periodic-", true));
+    // A stalled disk can block every task but the ticks, so each task has a thread.
+    private final ScheduledThreadPoolExecutor executor =
+            new ScheduledThreadPoolExecutor(0, new NamedThreadFactory("raft-periodic-", true));
 
     /** A unit of periodic work. */
     interface Action {
@@ -25,6 +23,7 @@ final class PeriodicTasks implements AutoCloseable {
     }
 
     void scheduleTask(String name, Duration interval, Action action) {
+        executor.setCorePoolSize(executor.getCorePoolSize() + 1);
         var unused = executor.scheduleWithFixedDelay(
                 () -> runTask(name, action), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -44,6 +43,9 @@ final class PeriodicTasks implements AutoCloseable {
             Thread.currentThread().interrupt();
         } catch (Exception e) {
             LOG.error("Periodic task '{}' failed", name, e);
+        } catch (Error e) {
+            // The executor would end the task silently.
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
         }
     }
 }

@@ -15,9 +15,19 @@ final class RaftFiles {
     static final String LOG_DIRECTORY = "log";
     static final String VOTE_DIRECTORY = "vote";
     static final String SNAPSHOTS_DIRECTORY = "snapshots";
+    static final String LOG_END_FILE = "log-end";
     static final String VOTE_FILE = VOTE_DIRECTORY + "/raft_meta";
 
     private RaftFiles() {}
+
+    static void requireFreeSpace(Path directory, long minFreeBytes) throws IOException {
+        // Unlike a FileStore, this does not parse the table of mounts.
+        long freeBytes = directory.toFile().getUsableSpace();
+        if (freeBytes < minFreeBytes) {
+            throw new IOException("the disk of " + directory + " is full: " + freeBytes
+                    + " bytes are free, and the node needs " + minFreeBytes);
+        }
+    }
 
     /** Replaces {@code file} atomically and durably. */
     static void replaceFile(Path file, byte[] content) throws IOException {

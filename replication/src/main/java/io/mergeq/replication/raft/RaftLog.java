@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.util.Utils;
 import io.mergeq.replication.ManagedLog;
 import io.mergeq.replication.Membership;
 import io.mergeq.replication.MembershipService;
@@ -25,6 +26,7 @@ final class RaftLog<C> implements ManagedLog<C> {
     private final IncarnationTable incarnations;
     private final MembershipService members;
     private final PeriodicTasks tasks;
+    private final LogEndFile logEnd;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
     RaftLog(
@@ -32,7 +34,9 @@ final class RaftLog<C> implements ManagedLog<C> {
             ReadBarrier readBarrier,
             IncarnationTable incarnations,
             MembershipService members,
-            PeriodicTasks tasks) {
+            PeriodicTasks tasks,
+            LogEndFile logEnd) {
+        this.logEnd = logEnd;
         this.node = node;
         this.readBarrier = readBarrier;
         this.incarnations = incarnations;
@@ -112,6 +116,7 @@ final class RaftLog<C> implements ManagedLog<C> {
         node.shutdown();
         try {
             node.join();
+            Utils.closeQuietly(logEnd);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

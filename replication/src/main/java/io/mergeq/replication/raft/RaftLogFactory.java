@@ -37,12 +37,14 @@ public final class RaftLogFactory {
         RestartGate gate = new RestartGate(transport.getPeerIds());
         Membership configuredMembership = Membership.ofVoters(cluster.members().keySet());
         RaftNode node = new RaftNode(groupId, cluster.nodeId(), gate, configuredMembership);
+        LogEndFile logEnd = new LogEndFile(options.directory());
+        DiskMonitor disk = new DiskMonitor(options.directory(), logEnd);
         GateFilter gateFilter = new GateFilter(gate, node);
         IncarnationTable incarnations =
                 new IncarnationTable(cluster.nodeId(), options.directory(), options.electionTimeout());
-        StorageRecovery recovery = new StorageRecovery(options.directory());
+        StorageRecovery recovery = new StorageRecovery(options.directory(), logEnd, stateMachine::verifySnapshot);
         AddressTable addresses = new AddressTable(transport, incarnations, options.directory());
-        RaftPeers peers = new RaftPeers(transport, incarnations);
+        RaftPeers peers = new RaftPeers(transport, incarnations, disk);
         CommitNotifier notifier = new CommitNotifier(groupId, cluster.nodeId(), peers);
         RaftStateMachine<C> adapter = new RaftStateMachine<>(stateMachine, notifier, recovery, task -> {
             var unused = ThreadPoolsFactory.runInThread(groupId, task);
@@ -54,10 +56,18 @@ public final class RaftLogFactory {
                 nodeOptions,
                 options,
                 configuredMembership,
+                logEnd,
+                stateMachine::verifySnapshot,
                 term -> transport.getPeerIds().isEmpty() || gateFilter.allowsCandidacy(term));
         recovery.prepareStorage(groupId, nodeOptions, incarnations::raiseEpoch);
-        SnapshotScrubber scrubber =
-                new SnapshotScrubber(Path.of(nodeOptions.getSnapshotUri()), adapter::reportFatalError);
+        if (options.requiresState()
+                && recovery.hasStartedEmpty()
+                && cluster.members().size() == 1) {
+            logEnd.close();
+            throw new IOException(options.directory() + " is empty: " + RoundCollector.MISSING_STATE_MESSAGE);
+        }
+        SnapshotScrubber scrubber = new SnapshotScrubber(
+                Path.of(nodeOptions.getSnapshotUri()), stateMachine::verifySnapshot, adapter::reportFatalError);
 
         SnapshotScheduler scheduler = new SnapshotScheduler(node, options, adapter::getEntriesSinceSnapshot);
         ReadBarrier readBarrier = new ReadBarrier(node, gate);
@@ -68,14 +78,15 @@ public final class RaftLogFactory {
         LeadershipTransfer transfer = new LeadershipTransfer(node, poller, peers, electionTimeout);
         MembershipManager members = new MembershipManager(
                 node, incarnations, transfer, stateMachine::allowsMembershipChanges, options.demotionTimeout());
-        ClusterRecovery clusterRecovery = new ClusterRecovery(node, poller, incarnations, copier, reader);
+        ClusterRecovery clusterRecovery = new ClusterRecovery(node, poller, incarnations, copier, reader, stateMachine);
         PeriodicTasks tasks = new PeriodicTasks();
         RaftLog<C> log = new RaftLog<>(
                 node,
                 readBarrier,
                 incarnations,
                 new RaftMembershipService(node, transport, addresses, members, clusterRecovery),
-                tasks);
+                tasks,
+                logEnd);
         try {
             loadStorage(node, options, nodeOptions, adapter);
             gate.recordStoredTerm(node.getStatus().term());
@@ -87,7 +98,8 @@ public final class RaftLogFactory {
                     new IncarnationFilter(incarnations, new RequestDispatcher(node, gateFilter, scrubber, scheduler)),
                     new PeerStateReporter(node, stateClient, incarnations, addresses, recovery),
                     reader,
-                    members));
+                    members,
+                    disk));
         } catch (IOException | RuntimeException e) {
             recovery.recordFailure();
             log.close();
@@ -100,7 +112,7 @@ public final class RaftLogFactory {
                 new GateTask(
                         node,
                         gate,
-                        new RoundCollector(poller, gate, incarnations, recovery),
+                        new RoundCollector(poller, gate, incarnations, recovery, options.requiresState()),
                         copier,
                         readBarrier,
                         recovery,
@@ -108,6 +120,12 @@ public final class RaftLogFactory {
                             scheduler.recordEndOfReplay();
                             adapter.reportReadiness();
                         }));
+        tasks.scheduleTask("disk tick", DiskMonitor.TICK_INTERVAL, disk::recordTick);
+        tasks.scheduleTask("disk test", DiskMonitor.TEST_INTERVAL, () -> {
+            disk.testDisk(adapter::reportFatalError);
+            incarnations.findWriteFailure().or(addresses::findWriteFailure).ifPresent(adapter::reportFatalError);
+        });
+        tasks.scheduleTask("peer routes", MEMBERSHIP_POLL_INTERVAL, addresses::updateTransport);
         tasks.scheduleTask("leadership transfer", CHECK_INTERVAL, transfer);
         ReplicatorWatchdog watchdog = new ReplicatorWatchdog(node, scheduler);
         tasks.scheduleTask("membership", MEMBERSHIP_POLL_INTERVAL, () -> {

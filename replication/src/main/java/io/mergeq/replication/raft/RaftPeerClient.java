@@ -25,11 +25,13 @@ final class RaftPeerClient {
     private final String peerId;
     private final RaftTransportStub stub;
     private final IncarnationTable incarnations;
+    private final DiskMonitor disk;
     private final AtomicBoolean reachable = new AtomicBoolean(true);
     private @Nullable OrderedCallStream stream;
     private volatile @Nullable RaftRelayStub relayStub;
 
-    RaftPeerClient(String peerId, Channel channel, IncarnationTable incarnations) {
+    RaftPeerClient(String peerId, Channel channel, IncarnationTable incarnations, DiskMonitor disk) {
+        this.disk = disk;
         this.incarnations = incarnations;
         this.peerId = peerId;
         // Callbacks only hand the response to SOFAJRaft's executor, so they can run on the event loop.
@@ -53,6 +55,9 @@ final class RaftPeerClient {
     }
 
     CompletableFuture<RaftResponse> sendUnordered(RaftRequest request, long timeoutMs) {
+        if (disk.isStalled()) {
+            return CompletableFuture.failedFuture(new IOException(DiskMonitor.STALL_MESSAGE));
+        }
         CompletableFuture<RaftResponse> call = new CompletableFuture<>();
         ResponseObserver<RaftResponse> observer = new ResponseObserver<>(call::complete, call::completeExceptionally);
         RaftRelayStub relay = relayStub;
@@ -65,6 +70,9 @@ final class RaftPeerClient {
     }
 
     synchronized CompletableFuture<RaftResponse> sendOrdered(RaftRequest request, long timeoutMs) {
+        if (disk.isStalled()) {
+            return CompletableFuture.failedFuture(new IOException(DiskMonitor.STALL_MESSAGE));
+        }
         if (stream == null || stream.hasFailed()) {
             stream = new OrderedCallStream(relayStub == null ? stub::callInOrder : relayStub::callInOrder);
         }

@@ -9,16 +9,18 @@ import java.util.concurrent.ConcurrentHashMap;
 final class RaftPeers {
     private final NodeTransport transport;
     private final IncarnationTable incarnations;
+    private final DiskMonitor disk;
     private final Map<String, RaftPeerClient> clients = new ConcurrentHashMap<>();
 
-    RaftPeers(NodeTransport transport, IncarnationTable incarnations) {
+    RaftPeers(NodeTransport transport, IncarnationTable incarnations, DiskMonitor disk) {
+        this.disk = disk;
         this.transport = transport;
         this.incarnations = incarnations;
     }
 
     RaftPeerClient getClient(String peerId) {
         return clients.computeIfAbsent(
-                peerId, id -> new RaftPeerClient(id, transport.getPeerChannel(id), incarnations));
+                peerId, id -> new RaftPeerClient(id, transport.getPeerChannel(id), incarnations, disk));
     }
 
     /** Applies the routes of {@link PollingRound#findRelayId}. */

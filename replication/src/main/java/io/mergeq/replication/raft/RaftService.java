@@ -25,13 +25,16 @@ final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
     private final PeerStateReporter stateReporter;
     private final LogReader logReader;
     private final MembershipManager members;
+    private final DiskMonitor disk;
 
     RaftService(
             String nodeId,
             IncarnationFilter dispatcher,
             PeerStateReporter stateReporter,
             LogReader logReader,
-            MembershipManager members) {
+            MembershipManager members,
+            DiskMonitor disk) {
+        this.disk = disk;
         this.nodeId = nodeId;
         this.dispatcher = dispatcher;
         this.stateReporter = stateReporter;
@@ -91,8 +94,14 @@ final class RaftService extends RaftTransportGrpc.RaftTransportImplBase {
         }
     }
 
-    /** Returns whether the request is for this node, and ends the call if it is not. */
+    /** Returns whether the request is for this node and its disk works, and otherwise ends the call. */
     private boolean checkRecipient(String recipientId, StreamObserver<?> responses) {
+        if (disk.isStalled()) {
+            responses.onError(Status.UNAVAILABLE
+                    .withDescription(DiskMonitor.STALL_MESSAGE)
+                    .asException());
+            return false;
+        }
         if (recipientId.equals(nodeId)) {
             return true;
         }

@@ -65,7 +65,8 @@ final class RaftSettings {
         int memberCount = cluster.members().size();
         String groupId = "mergeq-" + memberCount + "-" + cluster.clusterId().replaceAll("\\W", "-");
         if (CONFIGURED_GROUP_IDS.add(groupId)) {
-            // Point-in-time recovery drops everything after a damaged record. That is safe only if peers can resend it.
+            // Point-in-time recovery drops everything after a damaged record, which the LogEndFile detects.
+            // Only peers can resend it.
             WALRecoveryMode recoveryMode = memberCount == 1
                     ? WALRecoveryMode.TolerateCorruptedTailRecords
                     : WALRecoveryMode.PointInTimeRecovery;
@@ -87,7 +88,12 @@ final class RaftSettings {
     }
 
     static void configureNode(
-            NodeOptions node, RaftLogOptions options, Membership membership, LongPredicate allowsCandidacy) {
+            NodeOptions node,
+            RaftLogOptions options,
+            Membership membership,
+            LogEndFile logEnd,
+            SnapshotDirectory.ContentVerifier verifier,
+            LongPredicate allowsCandidacy) {
         int electionTimeoutMs = Math.toIntExact(options.electionTimeout().toMillis());
         node.setInitialConf(MembershipCodec.encodeConfiguration(membership));
         node.setLogUri(options.directory().resolve(RaftFiles.LOG_DIRECTORY).toString());
@@ -98,7 +104,7 @@ final class RaftSettings {
         node.setServiceFactory(new DefaultJRaftServiceFactory() {
             @Override
             public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-                return new RaftLogStorage(uri, raftOptions);
+                return new RaftLogStorage(uri, raftOptions, logEnd);
             }
 
             @Override
@@ -108,7 +114,8 @@ final class RaftSettings {
 
             @Override
             public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-                return new VerifyingSnapshotStorage(nodeOptions.getSnapshotUri(), nodeOptions.getRaftOptions());
+                return new VerifyingSnapshotStorage(
+                        nodeOptions.getSnapshotUri(), nodeOptions.getRaftOptions(), verifier);
             }
         });
         node.setElectionTimeoutMs(electionTimeoutMs);

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(RaftStateMachine.class);
     private static final int MAX_BATCH_ENTRIES = 1024;
     private static final int MAX_BATCH_BYTES = 4 << 20;
+    private static final int MAX_FAILED_SNAPSHOT_COUNT = 3;
 
     private final LogStateMachine<C> delegate;
     private final CommitNotifier commitNotifier;
@@ -36,6 +38,7 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
     private final StorageRecovery recovery;
     private final AtomicReference<@Nullable Throwable> fatalError = new AtomicReference<>();
     private final AtomicLong entriesSinceSnapshot = new AtomicLong();
+    private final AtomicInteger failedSnapshotCount = new AtomicInteger();
     private boolean leading;
 
     RaftStateMachine(
@@ -144,20 +147,29 @@ final class RaftStateMachine<C> extends StateMachineAdapter {
         }
     }
 
-    private static void writeSnapshot(
+    private void writeSnapshot(
             CapturedSnapshot state, SnapshotDirectory snapshot, SnapshotWriter writer, Closure done) {
         try {
             state.writeTo(Files.createDirectory(snapshot.getStateDirectory()));
-            snapshot.writeManifest().forEach(writer::addFile);
+            snapshot.writeManifest(delegate::verifySnapshot).forEach(writer::addFile);
+            failedSnapshotCount.set(0);
             done.run(Status.OK());
+        } catch (SnapshotDirectory.DamagedContentException e) {
+            // The next start rebuilds the state from the previous snapshot and the log.
+            recovery.quarantineSnapshot(snapshot.getStateDirectory());
+            reportFatalError(e);
+            abandonSnapshot(snapshot, done, e);
         } catch (IOException | RuntimeException e) {
             abandonSnapshot(snapshot, done, e);
         }
     }
 
-    /** The log still holds every entry, so the node continues. The code EIO would stop it. */
-    private static void abandonSnapshot(SnapshotDirectory snapshot, Closure done, Exception cause) {
+    /** The log still holds every entry, so the node continues unless the failure persists. The code EIO would stop it at once. */
+    private void abandonSnapshot(SnapshotDirectory snapshot, Closure done, Exception cause) {
         LOG.warn("Cannot save a snapshot in {}", snapshot.root(), cause);
+        if (failedSnapshotCount.incrementAndGet() >= MAX_FAILED_SNAPSHOT_COUNT) {
+            reportFatalError(cause);
+        }
         done.run(new Status(RaftError.EINTERNAL, "cannot save the snapshot"));
     }
 

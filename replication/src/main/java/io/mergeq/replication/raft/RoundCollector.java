@@ -3,6 +3,7 @@ package io.mergeq.replication.raft;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.mergeq.protocol.raft.PeerStateResponse;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,15 +19,26 @@ import org.slf4j.LoggerFactory;
  * the round began, and names no later one. All those processes were running at that one moment.
  */
 final class RoundCollector {
+    static final String MISSING_STATE_MESSAGE =
+            "this cluster has run or was restored, but no coordinator has its state;"
+                    + " put the state into the data directory, or run 'mergeq restore'";
+
     private static final Logger LOG = LoggerFactory.getLogger(RoundCollector.class);
 
     private final PeerPoller poller;
     private final RestartGate gate;
     private final IncarnationTable incarnations;
     private final StorageRecovery recovery;
+    private final boolean requiresState;
     private String loggedReason = "";
 
-    RoundCollector(PeerPoller poller, RestartGate gate, IncarnationTable incarnations, StorageRecovery recovery) {
+    RoundCollector(
+            PeerPoller poller,
+            RestartGate gate,
+            IncarnationTable incarnations,
+            StorageRecovery recovery,
+            boolean requiresState) {
+        this.requiresState = requiresState;
         this.poller = poller;
         this.gate = gate;
         this.incarnations = incarnations;
@@ -34,7 +46,7 @@ final class RoundCollector {
     }
 
     /** Returns the usable answers of one poll, or empty if this process had not claimed its id or another process has started. */
-    Optional<PollingRound> collectRound() throws InterruptedException {
+    Optional<PollingRound> collectRound() throws IOException, InterruptedException {
         PeerPoller.Result poll = poller.pollPeers();
         Map<String, PeerStateResponse> responses = poll.responses();
         PollingRound round = poller.createRound(responses);
@@ -63,10 +75,16 @@ final class RoundCollector {
                     + " are starting, or their addresses belong to replaced processes");
         } else if (!idsWithoutData.isEmpty()) {
             responses.keySet().removeAll(idsWithoutData);
-            logReason("its storage was damaged and peers " + idsWithoutData
+            logReason("its storage was damaged or erased and peers " + idsWithoutData
                     + " have lost theirs too, so acknowledged requests may be lost;"
                     + " restore a backup, or accept the loss by deleting " + recovery.getMarkerFile()
                     + " and restarting");
+        } else if (requiresState
+                && round.lostIds().isEmpty()
+                && round.ownState().logPosition().index() == 0
+                && round.getMaxPeerPosition().index() == 0) {
+            logReason(MISSING_STATE_MESSAGE);
+            return Optional.empty();
         } else if (!round.getMembership().getMemberIds().contains(round.nodeId())) {
             logReason("it is not among the members " + round.getMembership().getMemberIds());
         } else if (round.getMembership().learnerIds().contains(round.nodeId())) {
@@ -88,13 +106,14 @@ final class RoundCollector {
     }
 
     /** Waits while the id is in use, so that a replaced machine that starts again does not displace its replacement. */
-    private void claimNodeId(Map<String, PeerStateResponse> responses) {
+    private void claimNodeId(Map<String, PeerStateResponse> responses) throws IOException {
         Set<String> witnessIds = Maps.filterValues(responses, PeerStateResponse::getSenderIdInUse)
                 .keySet();
         if (!witnessIds.isEmpty()) {
             logReason("peers " + witnessIds + " are in contact with another process that has the id "
                     + incarnations.getNodeId());
         } else if (!gate.hasBound() && !incarnations.getRemovedIds().contains(incarnations.getNodeId())) {
+            recovery.recordClaim(incarnations.getEntries().containsEntries(incarnations.getNodeId()));
             incarnations.claimIncarnation();
         }
     }

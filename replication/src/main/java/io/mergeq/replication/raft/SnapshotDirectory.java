@@ -32,6 +32,20 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
         boolean allowsReuse(String fileName) throws IOException;
     }
 
+    /** See {@link io.mergeq.replication.LogStateMachine#verifySnapshot}. */
+    interface ContentVerifier {
+        void verifySnapshot(Path directory, List<Path> files) throws IOException;
+    }
+
+    /** The state machine's own checksums do not match. */
+    static final class DamagedContentException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        DamagedContentException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     /** Returns the root of the latest complete snapshot in {@code snapshotsDirectory}. */
     static Optional<Path> findLatestRoot(Path snapshotsDirectory) throws IOException {
         try (Stream<Path> paths = Files.list(Files.createDirectories(snapshotsDirectory))) {
@@ -66,28 +80,30 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
      * Writes the manifest, syncs the snapshot and returns the relative names of its files. A hard link to a file of the
      * previous snapshot keeps that checksum: computing it again would take time, and would hide damage.
      */
-    List<String> writeManifest() throws IOException {
+    List<String> writeManifest(ContentVerifier verifier) throws IOException {
         List<String> fileNames = new ArrayList<>(listStateFiles());
         Path previousRoot = findLatestRoot(root.resolveSibling("")).orElse(root);
-        Files.write(root.resolve(MANIFEST_NAME), computeManifest(fileNames, readManifest(previousRoot), fileName -> {
-            Path previousFile = previousRoot.resolve(fileName);
-            return Files.exists(previousFile) && Files.isSameFile(previousFile, root.resolve(fileName));
-        }));
+        Files.write(
+                root.resolve(MANIFEST_NAME),
+                computeManifest(fileNames, readManifest(previousRoot), verifier, fileName -> {
+                    Path previousFile = previousRoot.resolve(fileName);
+                    return Files.exists(previousFile) && Files.isSameFile(previousFile, root.resolve(fileName));
+                }));
         syncFiles();
         fileNames.add(MANIFEST_NAME);
         return fileNames;
     }
 
     /** Throws if a file is missing, added or changed, or the metadata differs from the manifest's. */
-    void verifyManifest() throws IOException {
-        verifyManifest(Long.MAX_VALUE);
+    void verifyManifest(ContentVerifier verifier) throws IOException {
+        verifyManifest(verifier, Long.MAX_VALUE);
     }
 
-    /** Like {@link #verifyManifest()}, but compares only names and sizes if the files exceed {@code maxReadBytes} in total. */
-    void verifyManifest(long maxReadBytes) throws IOException {
+    /** Like {@link #verifyManifest(ContentVerifier)}, but compares only names and sizes if the files exceed {@code maxReadBytes} in total. */
+    void verifyManifest(ContentVerifier verifier, long maxReadBytes) throws IOException {
         boolean skipsContent = FileUtils.sizeOfDirectory(root.toFile()) > maxReadBytes;
         List<String> expected = readManifest(root);
-        List<String> actual = computeManifest(listStateFiles(), expected, fileName -> skipsContent);
+        List<String> actual = computeManifest(listStateFiles(), expected, verifier, fileName -> skipsContent);
         if (!actual.equals(expected)) {
             throw new IOException("snapshot " + root + " is damaged: expected " + subtractLines(expected, actual)
                     + ", found " + subtractLines(actual, expected));
@@ -120,13 +136,15 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
                 : List.of();
     }
 
-    private List<String> computeManifest(List<String> fileNames, List<String> knownLines, ReuseRule rule)
+    private List<String> computeManifest(
+            List<String> fileNames, List<String> knownLines, ContentVerifier verifier, ReuseRule rule)
             throws IOException {
         Map<String, String> knownLinesByPrefix = new HashMap<>();
         knownLines.forEach(line -> knownLinesByPrefix.put(StringUtils.substringBeforeLast(line, CHECKSUM_LABEL), line));
         List<String> lines = new ArrayList<>();
         lines.add("format=" + FORMAT_VERSION + " term=" + metadata.getLastIncludedTerm() + " index="
                 + metadata.getLastIncludedIndex() + " members=" + String.join(",", metadata.getPeersList()));
+        List<Path> checksummedFiles = new ArrayList<>();
         for (String fileName : fileNames) {
             Path file = root.resolve(fileName);
             String prefix = fileName + " bytes=" + Files.size(file);
@@ -134,8 +152,15 @@ record SnapshotDirectory(Path root, SnapshotMeta metadata) {
             if (line == null) {
                 long checksum = FileUtils.checksum(file.toFile(), new CRC32C()).getValue();
                 line = prefix + CHECKSUM_LABEL + Long.toHexString(checksum);
+                checksummedFiles.add(file);
             }
             lines.add(line);
+        }
+        // This follows the checksums, so that none of them covers damage.
+        try {
+            verifier.verifySnapshot(getStateDirectory(), checksummedFiles);
+        } catch (IOException e) {
+            throw new DamagedContentException(e);
         }
         return lines;
     }

@@ -12,10 +12,13 @@ final class SnapshotScrubber {
     static final Duration INTERVAL = Duration.ofHours(1);
 
     private final Path snapshotsDirectory;
+    private final SnapshotDirectory.ContentVerifier verifier;
     private final Consumer<Throwable> damageHandler;
     private final AtomicBoolean requested = new AtomicBoolean();
 
-    SnapshotScrubber(Path snapshotsDirectory, Consumer<Throwable> damageHandler) {
+    SnapshotScrubber(
+            Path snapshotsDirectory, SnapshotDirectory.ContentVerifier verifier, Consumer<Throwable> damageHandler) {
+        this.verifier = verifier;
         this.snapshotsDirectory = snapshotsDirectory;
         this.damageHandler = damageHandler;
     }
@@ -31,7 +34,7 @@ final class SnapshotScrubber {
         Optional<Path> root = SnapshotDirectory.findLatestRoot(snapshotsDirectory);
         try {
             if (root.isPresent()) {
-                SnapshotDirectory.open(root.get()).verifyManifest();
+                SnapshotDirectory.open(root.get()).verifyManifest(verifier);
             }
         } catch (IOException | RuntimeException e) {
             // A newer snapshot deletes this one, and closing the node interrupts the read.

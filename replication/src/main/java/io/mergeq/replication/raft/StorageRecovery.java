@@ -2,6 +2,7 @@ package io.mergeq.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks a node's storage at start. A node with peers moves damaged storage into a quarantine directory, which is never
- * deleted, and continues with an empty disk. It is then <em>recovering</em>, across restarts, until it passes the gate.
+ * deleted, and continues with an empty disk. It is then <em>recovering</em>, across restarts, until it passes the gate. So is
+ * a node with a new disk whose peers know an earlier process of it.
  */
 final class StorageRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(StorageRecovery.class);
@@ -31,26 +33,38 @@ final class StorageRecovery {
     private static final int MARKER_BYTES = 2 * Long.BYTES;
 
     private final Path directory;
+    private final LogEndFile logEnd;
+    private final SnapshotDirectory.ContentVerifier verifier;
 
     /** The end of the quarantined log; null unless the node is recovering. */
     private volatile @Nullable LogPosition lostPosition;
 
-    StorageRecovery(Path directory) {
+    private volatile boolean startedEmpty;
+
+    StorageRecovery(Path directory, LogEndFile logEnd, SnapshotDirectory.ContentVerifier verifier) {
         this.directory = directory;
+        this.logEnd = logEnd;
+        this.verifier = verifier;
     }
 
     /** Leaves intact or empty storage, or throws. Calls {@code onLossAccepted} if an operator has deleted the marker file. */
     void prepareStorage(String groupId, NodeOptions options, Runnable onLossAccepted) throws IOException {
-        long freeBytes = Files.getFileStore(directory).getUsableSpace();
-        if (freeBytes < MIN_FREE_BYTES) {
-            throw new IOException("the disk of " + directory + " is full: " + freeBytes
-                    + " bytes are free, and a start needs " + MIN_FREE_BYTES);
-        }
+        RaftFiles.requireFreeSpace(directory, MIN_FREE_BYTES);
+        LogPosition syncedPosition = logEnd.readPosition();
         LogPosition position = UNKNOWN_POSITION;
+        LogPosition intactPosition = LogPosition.EMPTY;
+        startedEmpty = true;
         try {
-            RaftLogStorage.Extent log = RaftLogStorage.verifyLog(groupId, options);
-            position = log.lastPosition().equals(LogPosition.EMPTY) ? UNKNOWN_POSITION : log.lastPosition();
-            verifySnapshotAndVote(log);
+            RaftLogStorage.Extent log = RaftLogStorage.verifyLog(groupId, options, logEnd);
+            LogPosition knownPosition = Comparators.max(log.lastPosition(), syncedPosition);
+            position = knownPosition.equals(LogPosition.EMPTY) ? UNKNOWN_POSITION : knownPosition;
+            LogPosition snapshotPosition = verifySnapshotAndVote(log);
+            if (!log.lastPosition().isAtLeast(syncedPosition) && snapshotPosition.index() < syncedPosition.index()) {
+                throw new IOException("log " + options.getLogUri() + " is damaged: it ends at index "
+                        + log.lastPosition().index() + ", but index " + syncedPosition.index() + " was synced");
+            }
+            intactPosition = log.lastPosition();
+            startedEmpty = intactPosition.equals(LogPosition.EMPTY) && snapshotPosition.equals(LogPosition.EMPTY);
         } catch (IOException damage) {
             if (options.getInitialConf().size() == 1) {
                 throw new IOException(
@@ -59,6 +73,7 @@ final class StorageRecovery {
             }
             quarantineStorage(position, damage);
         }
+        logEnd.openFile(intactPosition);
         Files.deleteIfExists(getFailureFile());
         if (Files.exists(getMarkerFile())) {
             ByteBuffer marker = ByteBuffer.wrap(Files.readAllBytes(getMarkerFile()));
@@ -69,6 +84,33 @@ final class StorageRecovery {
         } else if (Files.exists(getIncompleteFile())) {
             onLossAccepted.run();
             Files.delete(getIncompleteFile());
+        }
+    }
+
+    /** Returns whether the node had neither a log entry nor a snapshot when it started. */
+    boolean hasStartedEmpty() {
+        return startedEmpty;
+    }
+
+    /** Must precede the claim of an incarnation. An empty disk that has made none, for an id that {@code hasRun}, replaces a lost one. */
+    void recordClaim(boolean hasRun) throws IOException {
+        Path claimFile = directory.resolve("claimed");
+        if (Files.notExists(claimFile)) {
+            if (hasRun && startedEmpty && !isRecovering()) {
+                writeMarker(UNKNOWN_POSITION);
+                RaftFiles.replaceFile(getIncompleteFile(), new byte[0]);
+                lostPosition = UNKNOWN_POSITION;
+            }
+            RaftFiles.replaceFile(claimFile, new byte[0]);
+        }
+    }
+
+    /** Keeps the damaged {@code stateDirectory} of an incomplete snapshot for the operator. */
+    void quarantineSnapshot(Path stateDirectory) {
+        try {
+            Files.move(stateDirectory, createQuarantineTarget().resolve(stateDirectory.getFileName()));
+        } catch (IOException e) {
+            LOG.warn("Cannot quarantine {}: {}", stateDirectory, e.getMessage());
         }
     }
 
@@ -90,7 +132,7 @@ final class StorageRecovery {
             Files.deleteIfExists(getIncompleteFile());
             Files.deleteIfExists(getMarkerFile());
             lostPosition = null;
-            LOG.info("Recovered from the peers; {} is no longer needed", getQuarantineDirectory());
+            LOG.info("Recovered from the peers; anything in {} is no longer needed", getQuarantineDirectory());
         }
     }
 
@@ -103,12 +145,14 @@ final class StorageRecovery {
         }
     }
 
-    private void verifySnapshotAndVote(RaftLogStorage.Extent log) throws IOException {
+    /** Returns the position of the snapshot. */
+    private LogPosition verifySnapshotAndVote(RaftLogStorage.Extent log) throws IOException {
         LogPosition snapshotPosition = LogPosition.EMPTY;
         Optional<Path> root = SnapshotDirectory.findLatestRoot(directory.resolve(RaftFiles.SNAPSHOTS_DIRECTORY));
         if (root.isPresent()) {
             SnapshotDirectory snapshot = SnapshotDirectory.open(root.get());
-            snapshot.verifyManifest(Files.exists(getFailureFile()) ? Long.MAX_VALUE : MAX_VERIFIED_SNAPSHOT_BYTES);
+            snapshot.verifyManifest(
+                    verifier, Files.exists(getFailureFile()) ? Long.MAX_VALUE : MAX_VERIFIED_SNAPSHOT_BYTES);
             snapshotPosition = snapshot.getPosition();
         }
         if (log.firstIndex() > snapshotPosition.index() + 1) {
@@ -124,25 +168,34 @@ final class StorageRecovery {
             throw new IOException(
                     voteFile + " is damaged: it has term " + term + ", but an entry has term " + entryTerm);
         }
+        return snapshotPosition;
     }
 
     private void quarantineStorage(LogPosition position, IOException damage) throws IOException {
         if (Files.notExists(getMarkerFile())) {
-            RaftFiles.replaceFile(
-                    getMarkerFile(),
-                    ByteBuffer.allocate(MARKER_BYTES)
-                            .putLong(position.term())
-                            .putLong(position.index())
-                            .array());
+            writeMarker(position);
         }
-        Path target = Files.createDirectories(
-                getQuarantineDirectory().resolve(Instant.now().toString().replace(':', '-')));
+        Path target = createQuarantineTarget();
         for (String name : List.of(RaftFiles.VOTE_DIRECTORY, RaftFiles.LOG_DIRECTORY, RaftFiles.SNAPSHOTS_DIRECTORY)) {
             if (Files.exists(directory.resolve(name))) {
                 Files.move(directory.resolve(name), target.resolve(name));
             }
         }
         LOG.warn("{}; moved the storage to {}, and recovering from the peers", damage.getMessage(), target);
+    }
+
+    private void writeMarker(LogPosition position) throws IOException {
+        RaftFiles.replaceFile(
+                getMarkerFile(),
+                ByteBuffer.allocate(MARKER_BYTES)
+                        .putLong(position.term())
+                        .putLong(position.index())
+                        .array());
+    }
+
+    private Path createQuarantineTarget() throws IOException {
+        return Files.createDirectories(
+                getQuarantineDirectory().resolve(Instant.now().toString().replace(':', '-')));
     }
 
     private Path getQuarantineDirectory() {

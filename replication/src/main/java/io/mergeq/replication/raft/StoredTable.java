@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ final class StoredTable<M extends Message> {
 
     private final Path file;
     private volatile M content;
+    private volatile @Nullable Throwable writeFailure;
 
     StoredTable(Path file, M emptyContent, Parser<M> parser) throws IOException {
         this.file = file;
@@ -30,6 +33,11 @@ final class StoredTable<M extends Message> {
         }
     }
 
+    /** Returns the latest failure of {@link #replaceContent}. A node that has had one refuses its peers, so it must stop. */
+    Optional<Throwable> findWriteFailure() {
+        return Optional.ofNullable(writeFailure);
+    }
+
     M getContent() {
         return content;
     }
@@ -40,7 +48,12 @@ final class StoredTable<M extends Message> {
             try {
                 RaftFiles.replaceFile(file, Envelope.wrapMessage(updated));
             } catch (IOException e) {
-                throw new UncheckedIOException("cannot write " + file, e);
+                UncheckedIOException failure = new UncheckedIOException("cannot write " + file, e);
+                // Closing the node interrupts a write.
+                if (!Thread.currentThread().isInterrupted()) {
+                    writeFailure = failure;
+                }
+                throw failure;
             }
             content = updated;
         }

@@ -25,13 +25,15 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
     private static final Logger LOG = LoggerFactory.getLogger(VerifyingSnapshotStorage.class);
 
     private final RaftOptions options;
+    private final SnapshotDirectory.ContentVerifier verifier;
     private final AtomicReference<@Nullable SnapshotReader> loadedReader = new AtomicReference<>();
 
     /** SOFAJRaft runs one download at a time. */
     private volatile LocalSnapshotCopier copier = new LocalSnapshotCopier();
 
-    VerifyingSnapshotStorage(String directory, RaftOptions options) {
+    VerifyingSnapshotStorage(String directory, RaftOptions options, SnapshotDirectory.ContentVerifier verifier) {
         super(directory, null, options);
+        this.verifier = verifier;
         this.options = options;
     }
 
@@ -103,7 +105,7 @@ final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
         private void verifyDownload() {
             try {
                 SnapshotDirectory snapshot = SnapshotDirectory.open(Path.of(getPath()));
-                snapshot.verifyManifest();
+                snapshot.verifyManifest(verifier);
                 snapshot.syncFiles();
             } catch (IOException | UncheckedIOException e) {
                 LOG.warn("Discarding the snapshot downloaded from the leader: {}", e.getMessage());

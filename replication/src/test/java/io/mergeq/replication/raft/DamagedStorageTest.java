@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,9 +164,65 @@ class DamagedStorageTest extends ClusterFixture {
         InitialSnapshot.createStorage(
                 cluster.getDirectory(node.id()),
                 node.transport().getOptions(),
-                node.state().captureSnapshot());
+                node.state().captureSnapshot(),
+                1);
         cluster.startAllNodes();
         cluster.assertConsistent();
+    }
+
+    @Test
+    void majorityWithTruncatedLogsWaits() throws IOException {
+        assertMajorityWaits(nodeId -> damageFile(nodeId, ".log"));
+    }
+
+    @Test
+    void majorityWithErasedDisksWaits() throws IOException {
+        assertMajorityWaits(nodeId -> cluster.eraseDisk(nodeId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void clusterThatRequiresStateDoesNotStartEmpty(int nodeCount) throws IOException {
+        startCluster(nodeCount);
+        cluster.stopAllNodes();
+        cluster.requiresState = true;
+        for (String nodeId : cluster.nodeIds) {
+            cluster.eraseDisk(nodeId);
+        }
+
+        if (nodeCount == 1) {
+            assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("mergeq restore");
+        } else {
+            assertNoLeaderAfterStart();
+        }
+    }
+
+    @Test
+    void snapshotWithDamagedContentStopsTheNodeAndIsNotAdopted() throws IOException {
+        TestNode node = startCluster(1, 50);
+        node.state().rejectsSnapshots = true;
+
+        cluster.proposeValues(50, () -> {});
+
+        waitUntil(() -> node.state().fatalError != null);
+        assertThat(cluster.getSnapshotIndex(node.id())).isZero();
+        cluster.stopAllNodes();
+        cluster.startAllNodes();
+        cluster.assertConsistent();
+    }
+
+    @Test
+    void nodeThatCannotStoreAnIncarnationStops() throws IOException {
+        String leaderId = startCluster(3).id();
+        List<String> followerIds = cluster.listOtherIds(leaderId);
+        TestNode fullNode = cluster.getNode(followerIds.get(0));
+        Files.createDirectory(cluster.getDirectory(fullNode.id()).resolve("incarnations.tmp"));
+
+        cluster.stopNode(followerIds.get(1));
+        cluster.startNode(followerIds.get(1));
+
+        waitUntil(() -> fullNode.state().fatalError != null);
+        assertThat(fullNode.state().fatalError).hasMessageContaining("cannot write");
     }
 
     @Test
@@ -185,6 +242,36 @@ class DamagedStorageTest extends ClusterFixture {
         assertThatThrownBy(() -> TestNode.start(
                         otherOptions, RaftLogOptions.createDefault(cluster.getDirectory(options.nodeId()))))
                 .hasMessageContainingAll("cluster=" + cluster.clusterId, "cluster=other");
+    }
+
+    /** Applies {@code fault} to the only two nodes that hold some acknowledged values. */
+    private void assertMajorityWaits(IOConsumer<String> fault) throws IOException {
+        String leaderId =
+                startCluster(3, TestCluster.NO_SNAPSHOTS, Duration.ofHours(1)).id();
+        List<String> followerIds = cluster.listOtherIds(leaderId);
+        cluster.commitValues(1);
+        cluster.assertConsistent();
+        cluster.stopNode(followerIds.get(0));
+        cluster.commitValues(100);
+        cluster.stopAllNodes();
+        fault.accept(leaderId);
+        fault.accept(followerIds.get(1));
+
+        assertNoLeaderAfterStart();
+        assertThat(cluster.getDirectory(leaderId).resolve("recovering")).exists();
+    }
+
+    private void assertNoLeaderAfterStart() throws IOException {
+        for (String nodeId : cluster.nodeIds) {
+            cluster.startNode(nodeId);
+        }
+        waitUntil(() -> cluster.nodeIds.stream()
+                .allMatch(nodeId -> Files.exists(cluster.getDirectory(nodeId).resolve("claimed"))));
+        await().during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(60))
+                .until(() -> cluster.nodeIds.stream()
+                        .allMatch(nodeId ->
+                                cluster.getNode(nodeId).log().findLeaderId().isEmpty()));
     }
 
     /** Inverts one byte, a quarter of the way into the node's largest file whose name ends with {@code suffix}. */

@@ -185,11 +185,18 @@ class DeadMemberTest extends ClusterFixture {
         RecoveryPlan plan = recoverCluster(survivor.members(), Set.copyOf(cluster.listOtherIds(survivor.id())), true);
 
         assertThat(plan.majorityLost()).isTrue();
-        assertThat(plan.lastEntry()).contains(ByteString.copyFromUtf8(Iterables.getLast(values)));
+        assertThat(plan.lastEntryTimeMs())
+                .contains(survivor.state().decodeEntryTimeMs(ByteString.copyFromUtf8(Iterables.getLast(values))));
         cluster.assertConsistent();
         cluster.stopNode(survivor.id());
         assertThat(cluster.startNode(survivor.id()).log().getEpoch()).isPositive();
         cluster.assertConsistent();
+        assertThat(recoverCluster(
+                        cluster.getNode(survivor.id()).members(),
+                        Set.copyOf(cluster.listOtherIds(survivor.id())),
+                        true))
+                .as("a repeated recovery")
+                .isEqualTo(plan);
     }
 
     /** Repeats the call while the survivors connect and the leader steps down. */

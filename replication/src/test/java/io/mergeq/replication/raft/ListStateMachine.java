@@ -1,5 +1,6 @@
 package io.mergeq.replication.raft;
 
+import com.google.protobuf.ByteString;
 import io.mergeq.replication.CapturedSnapshot;
 import io.mergeq.replication.CommittedEntry;
 import io.mergeq.replication.LogStateMachine;
@@ -21,6 +22,7 @@ final class ListStateMachine implements LogStateMachine<String> {
     final AtomicInteger loadedSnapshotCount = new AtomicInteger();
     volatile CommittedEntry<String> lastEntry;
     volatile boolean hasOldMember;
+    volatile boolean rejectsSnapshots;
     volatile long leaderTerm;
     volatile Throwable fatalError;
 
@@ -83,6 +85,21 @@ final class ListStateMachine implements LogStateMachine<String> {
         values.clear();
         values.addAll(Files.readAllLines(directory.resolve("nested/values")));
         loadedSnapshotCount.incrementAndGet();
+    }
+
+    /** The time of an entry is its hash code. */
+    @Override
+    public long decodeEntryTimeMs(ByteString data) {
+        return Integer.toUnsignedLong(data.hashCode());
+    }
+
+    @Override
+    public void verifySnapshot(Path directory, List<Path> files) throws IOException {
+        for (Path file : files) {
+            if (rejectsSnapshots) {
+                throw new IOException(file + " is damaged");
+            }
+        }
     }
 
     @Override

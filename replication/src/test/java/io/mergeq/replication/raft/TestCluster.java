@@ -35,6 +35,8 @@ final class TestCluster implements AutoCloseable {
 
     final String clusterId = UUID.randomUUID().toString();
     final List<String> nodeIds = new ArrayList<>();
+    boolean requiresState;
+
     private final Path directory;
     private final int snapshotEntryCount;
     private final Duration demotionTimeout;
@@ -122,7 +124,8 @@ final class TestCluster implements AutoCloseable {
                         defaults.electionTimeout(),
                         defaults.snapshotInterval(),
                         snapshotEntryCount,
-                        demotionTimeout));
+                        demotionTimeout,
+                        requiresState));
         nodes.put(nodeId, node);
         ports.put(nodeId, node.transport().getListenPort());
         return node;

@@ -1,0 +1,92 @@
+package io.mergeq.replication.raft;
+
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A lower bound of the end of the synced log. RocksDB cannot tell a damaged, truncated or deleted write-ahead file from a torn
+ * last write, and opens without the entries; a log that ends before this position has lost synced ones.
+ *
+ * <p>An append does not wait for this file to be synced. That happens every second, so only a power cut leaves it behind. Thread-safe.
+ */
+final class LogEndFile implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogEndFile.class);
+    private static final int POSITION_BYTES = 2 * Long.BYTES;
+
+    private final Path file;
+    private @Nullable RandomAccessFile output;
+    private LogPosition position = LogPosition.EMPTY;
+
+    LogEndFile(Path directory) {
+        file = directory.resolve(RaftFiles.LOG_END_FILE);
+    }
+
+    /** Returns the stored position, or {@link LogPosition#EMPTY} if the file is damaged, or absent as in releases up to 0.4. */
+    LogPosition readPosition() throws IOException {
+        if (Files.notExists(file)) {
+            return LogPosition.EMPTY;
+        }
+        byte[] content = Files.readAllBytes(file);
+        ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(content, POSITION_BYTES));
+        LogPosition stored = new LogPosition(fields.getLong(), fields.getLong());
+        if (Arrays.equals(content, encodePosition(stored))) {
+            return stored;
+        }
+        LOG.warn("Ignoring {}, which is damaged", file);
+        return LogPosition.EMPTY;
+    }
+
+    /** Replaces the file with {@code initialPosition}, and opens it for writing. */
+    synchronized void openFile(LogPosition initialPosition) throws IOException {
+        RaftFiles.replaceFile(file, encodePosition(initialPosition));
+        // An interrupt would close a FileChannel.
+        output = new RandomAccessFile(file.toFile(), "rw");
+        position = initialPosition;
+    }
+
+    synchronized void writePosition(LogPosition syncedPosition) throws IOException {
+        RandomAccessFile openOutput = Objects.requireNonNull(output);
+        openOutput.seek(0);
+        openOutput.write(encodePosition(syncedPosition));
+        position = syncedPosition;
+    }
+
+    /** Writes and syncs the position even if it is unchanged, so that a call also tests the disk. */
+    void syncPosition() throws IOException {
+        synchronized (this) {
+            writePosition(position);
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(false);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (output != null) {
+            output.close();
+        }
+    }
+
+    private static byte[] encodePosition(LogPosition end) {
+        ByteBuffer content = ByteBuffer.allocate(POSITION_BYTES + Integer.BYTES)
+                .putLong(end.term())
+                .putLong(end.index());
+        return content.putInt(Hashing.crc32c()
+                        .hashBytes(content.array(), 0, POSITION_BYTES)
+                        .asInt())
+                .array();
+    }
+}
