@@ -180,7 +180,7 @@ final class BubblewrapSandbox implements Sandbox {
         String remedy = "Install the package bubblewrap on Linux, and allow this account to create user namespaces.";
         if (problem.isEmpty()) {
             LayeredCache cache = new LayeredCache(dataDirectory, "sandbox-check");
-            problem = findProblem(Optional.of(cache.startLayer(origin -> false, origin -> false, List.of())));
+            problem = findProblem(Optional.of(cache.startLayer(origin -> false, origin -> false)));
             cache.deleteFiles();
             remedy =
                     "Its cache is an overlay file system, which needs Linux 5.11, unshare(1) with the right to create user"

@@ -51,11 +51,6 @@ public final class FileTrees {
         return runScript(RESET_SCRIPT, root, timestamp);
     }
 
-    /** Creates {@code destination} as a copy of {@code source} whose files are hard links. */
-    static boolean tryLinkTree(Path source, Path destination) throws IOException, InterruptedException {
-        return runScript("cp -alT \"$1\" \"$2\"", source, destination);
-    }
-
     private static boolean runScript(String script, Path... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "sh"));
         Stream.of(arguments).map(Path::toString).forEach(command::add);

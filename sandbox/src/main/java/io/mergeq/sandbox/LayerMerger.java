@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Moves the content of an overlay's upper directory into the directory below it, in time linear in the number of entries
  * that the command wrote. It reads the format of the kernel's overlayfs.rst, section "whiteouts and opaque directories",
- * and follows no symbolic link. It never modifies a file in place, so files may be hard links.
+ * and follows no symbolic link.
  */
 final class LayerMerger {
     private static final String MODE = "unix:mode";

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,7 @@ public final class LayeredCache {
     private final Path directory;
     private final Path baseDirectory;
 
-    /** Holds the kernel's boot id while the cache is consistent. Nothing is synced, so a reboot may have damaged it. */
+    /** Holds {@link #createValidityStamp} while the cache is consistent. */
     private final Path validityFile;
 
     private final Random random = new Random();
@@ -56,17 +55,10 @@ public final class LayeredCache {
      *
      * @param isLanded whether all the code of an origin has landed
      * @param isReadable whether the command may read a layer although its code has not landed
-     * @param seeds caches whose base this one copies if its own is empty
      */
-    public CacheLayer startLayer(OriginTest isLanded, OriginTest isReadable, List<LayeredCache> seeds)
+    public CacheLayer startLayer(OriginTest isLanded, OriginTest isReadable)
             throws IOException, InterruptedException {
         mergeLandedLayers(isLanded);
-        for (LayeredCache seed : seeds) {
-            // Only the source's lock is held, because two caches may be each other's seeds.
-            if (seed != this && isBaseEmpty()) {
-                seed.copyBaseTo(this);
-            }
-        }
         return createLayer(findNewestChain(isReadable));
     }
 
@@ -113,7 +105,7 @@ public final class LayeredCache {
                     directory.resolve(
                             ROOT_NAME + "." + layer.getFileName().toString().substring(prefix.length())));
         }
-        Files.writeString(validityFile, FileTrees.readBootId());
+        Files.writeString(validityFile, createValidityStamp());
     }
 
     /** A random leaf makes room, because evicting the oldest would starve the base if landing takes many builds. */
@@ -175,20 +167,6 @@ public final class LayeredCache {
         return new CacheLayer(layer, lowerDirectories);
     }
 
-    private synchronized void copyBaseTo(LayeredCache other) throws IOException, InterruptedException {
-        if (!isValid() || isBaseEmpty()) {
-            return;
-        }
-        Files.delete(other.validityFile);
-        other.deleteLayersExcept(List.of());
-        if (FileTrees.tryLinkTree(baseDirectory, other.baseDirectory)) {
-            Files.writeString(other.validityFile, FileTrees.readBootId());
-        } else {
-            LOGGER.warn("The cache {} starts empty, because {} cannot be copied", other.directory, baseDirectory);
-            other.resetCache();
-        }
-    }
-
     private void resetCache() throws IOException, InterruptedException {
         Files.deleteIfExists(validityFile);
         deleteFiles();
@@ -196,19 +174,21 @@ public final class LayeredCache {
         // This clears an inherited set-group-ID bit. An overlay cannot modify files of another group than the node's.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         Files.createDirectory(baseDirectory);
-        Files.writeString(validityFile, FileTrees.readBootId());
+        Files.writeString(validityFile, createValidityStamp());
     }
 
     private boolean isValid() throws IOException {
         return Files.exists(validityFile)
-                && Files.readString(validityFile).equals(FileTrees.readBootId())
+                && Files.readString(validityFile).equals(createValidityStamp())
                 && Files.isDirectory(baseDirectory);
     }
 
-    private boolean isBaseEmpty() throws IOException {
-        try (Stream<Path> entries = Files.list(baseDirectory)) {
-            return entries.findAny().isEmpty();
-        }
+    /**
+     * Nothing is synced, so a reboot may have damaged the cache. Tools store the checkout's path and compare its
+     * modification times, so a cache is also invalid in any other directory.
+     */
+    private String createValidityStamp() throws IOException {
+        return FileTrees.readBootId() + directory.toRealPath();
     }
 
     /** Lists the layers, oldest first. */

@@ -136,7 +136,7 @@ public final class RepeatedCommand {
                 Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
         if (shell == null || !shell.isAlive() || !Objects.equals(currentKey, directoryKey)) {
             stopSandbox();
-            layer = cache.startLayer(origin -> true, origin -> false, List.of());
+            layer = cache.startLayer(origin -> true, origin -> false);
             List<String> commandLine =
                     new ArrayList<>(sandbox.createCommandPrefix(List.of(), List.of(directory), Optional.of(layer)));
             commandLine.addAll(List.of(

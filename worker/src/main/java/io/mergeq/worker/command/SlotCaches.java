@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The home directories of a worker's slots. Each slot has its own, because tools store the checkout's path in theirs. */
+/**
+ * The home directories of a worker's slots. None is shared or copied, because tools store the checkout's path in theirs
+ * and compare its modification times.
+ */
 final class SlotCaches {
     private final List<LayeredCache> caches;
     private final CompilerCacheExchange exchange;
@@ -22,7 +25,7 @@ final class SlotCaches {
 
     /** Returns the home directory for the next build of the slot at {@code index}. */
     CacheLayer startLayer(int index, BuildOrigins origins) throws IOException, InterruptedException {
-        return caches.get(index).startLayer(origins::isLanded, origins::isDependency, caches);
+        return caches.get(index).startLayer(origins::isLanded, origins::isDependency);
     }
 
     CompilerCacheExchange.Storage openCompilerStorage(int index, BuildOrigins origins)

@@ -9,6 +9,7 @@ import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
+import io.mergeq.sandbox.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,14 +135,23 @@ class BuildIsolationTest {
     }
 
     @Test
-    void concurrentBuildStartsWithLandedFilesOnly() throws Exception {
+    void cacheOfRelease04IsDeleted() throws IOException {
+        buildAndLand("touch ~/copied");
+        runBuild(createChange("test -e ~/copied"));
+
+        Files.writeString(dataDirectory.resolve("caches/v1/0/boot-id"), FileTrees.readBootId());
+        runBuild(createChange("test ! -e ~/copied"));
+    }
+
+    @Test
+    void concurrentBuildSeesNoFileOfAnotherSlot() throws Exception {
         buildAndLand("echo text >~/landed");
         ExecutorFixture.StartedBuild running = fixture.startBuild(
                 mainline,
                 createChange("echo changed >~/landed; touch written; sleep 600").branch());
         ExecutorFixture.waitUntil("the write", () -> Files.exists(dataDirectory.resolve("builds/0/checkout/written")));
 
-        runBuild(createChange("grep -x text ~/landed"));
+        runBuild(createChange("test ! -e ~/landed"));
         running.control().cancelBuild();
         assertThat(running.awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
         runBuild(createChange("grep -x text ~/landed"));
