@@ -72,6 +72,8 @@ class SandboxIT {
     private final TestRemote remote;
     private final List<Object> launcher = new ArrayList<>(List.of(System.getProperty("mergeq.launcher")));
 
+    private String network = "isolated";
+
     SandboxIT(@TempDir Path directory) throws IOException {
         this.directory = directory;
         this.remote = new TestRemote(directory);
@@ -189,6 +191,25 @@ class SandboxIT {
         }
     }
 
+    @Test
+    void clusterRefusesToStartWithoutAnIsolatedNetwork() throws IOException {
+        Path program = Files.createDirectory(directory.resolve("bin")).resolve("slirp4netns");
+        Files.writeString(program, "#!/bin/sh\necho 'open: Permission denied' >&2; exit 1\n");
+        assertThat(program.toFile().setExecutable(true)).isTrue();
+
+        CommandResult result = CommandProcess.startMergeq(
+                        Map.of("PATH", program.getParent() + ":" + System.getenv("PATH")),
+                        "cluster",
+                        "up",
+                        "--data-dir=" + directory.resolve("cluster"),
+                        "--repository=" + remote.getUrl(),
+                        "--build-command=true")
+                .waitForResult();
+
+        assertThat(result.assertExitStatus(ExitStatus.USAGE_ERROR).standardError())
+                .contains("open: Permission denied", "slirp4netns", "/dev/net/tun", "--sandbox-network none");
+    }
+
     private ClusterReport startCluster(String... flags) {
         Stream<Object> arguments = Stream.of(
                 "cluster",
@@ -199,13 +220,16 @@ class SandboxIT {
                 "--coordinators=1",
                 "--workers=1",
                 "--budget=1",
-                "--repository=" + remote.getUrl());
+                "--repository=" + remote.getUrl(),
+                "--sandbox-network=" + network);
         return runMergeq(Stream.concat(arguments, Stream.of(flags)).toArray()).parseJson(ClusterReport.class);
     }
 
     /** Gives the test's directory, with a copy of the program, to the account {@code nobody}. */
     private void switchToOrdinaryAccount() {
         assumeTrue("root".equals(System.getProperty("user.name")), "only root can switch accounts");
+        // On some machines, only root can open /dev/net/tun.
+        network = "none";
         Path copy = directory.resolve("program");
         CommandProcess.startProgram(
                         Map.of(),

@@ -19,7 +19,8 @@ public record SandboxConfig(
         List<Path> readablePaths,
         List<Path> writablePaths,
         List<String> variables,
-        Optional<Path> configFile) {
+        Optional<Path> configFile,
+        Network network) {
     public static final SandboxConfig DEFAULT = of(Type.BUBBLEWRAP);
 
     private static final Pattern VARIABLE = Pattern.compile("[A-Za-z_]\\w*(=[^\\x00]*)?");
@@ -39,10 +40,40 @@ public record SandboxConfig(
         }
     }
 
+    /** What a command can connect to. */
+    public enum Network {
+        /** Its own loopback interface, and any address but the node's loopback and link-local ones. */
+        ISOLATED,
+
+        /** Only its own loopback interface. */
+        NONE,
+
+        /** Whatever the node can. All commands share the machine's ports. */
+        HOST;
+
+        public static Network parse(String text) {
+            return Values.parseChoice(text, values());
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
     public SandboxConfig {
         readablePaths = List.copyOf(readablePaths);
         writablePaths = List.copyOf(writablePaths);
         variables = List.copyOf(variables);
+    }
+
+    public SandboxConfig(
+            Type type,
+            List<Path> readablePaths,
+            List<Path> writablePaths,
+            List<String> variables,
+            Optional<Path> configFile) {
+        this(type, readablePaths, writablePaths, variables, configFile, Network.ISOLATED);
     }
 
     public static SandboxConfig of(Type type) {
@@ -50,7 +81,11 @@ public record SandboxConfig(
     }
 
     public SandboxConfig withWritablePaths(Path... paths) {
-        return new SandboxConfig(type, readablePaths, List.of(paths), variables, configFile);
+        return new SandboxConfig(type, readablePaths, List.of(paths), variables, configFile, network);
+    }
+
+    public SandboxConfig withNetwork(Network newNetwork) {
+        return new SandboxConfig(type, readablePaths, writablePaths, variables, configFile, newNetwork);
     }
 
     /** Parses an element of {@link #variables}. The error omits {@code text}, which may hold a secret. */
@@ -72,7 +107,8 @@ public record SandboxConfig(
                                 section.findList("readable_paths", section::resolvePath),
                                 section.findList("writable_paths", section::resolvePath),
                                 section.findList("variables", SandboxConfig::parseVariable),
-                                file))
+                                file,
+                                section.findValue("network", Network::parse).orElse(DEFAULT.network)))
                 .orElse(new SandboxConfig(DEFAULT.type, List.of(), List.of(), List.of(), file));
     }
 
@@ -81,6 +117,8 @@ public record SandboxConfig(
                 .putField("type", type)
                 .putField("readable_paths", readablePaths)
                 .putField("writable_paths", writablePaths)
-                .putField("variables", variables);
+                .putField("variables", variables)
+                // Release 0.4 refuses this field.
+                .putFieldIfPresent("network", Optional.of(network).filter(value -> value != DEFAULT.network));
     }
 }

@@ -7,12 +7,14 @@ import com.google.common.collect.Lists;
 import io.mergeq.config.ConfigException;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.config.SandboxConfig.Network;
 import io.mergeq.sandbox.MountTable.Mount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs commands with bwrap(1), in their own user, mount, process and IPC namespaces and without capabilities. They share
- * the node's network. Their home directory is a {@link CacheLayer}.
+ * Runs commands with bwrap(1), in their own user, mount, process and IPC namespaces and without capabilities. Their
+ * network is by default a {@link NetworkNamespace}, and their home directory is a {@link CacheLayer}.
  */
 final class BubblewrapSandbox implements Sandbox {
     private static final Logger LOGGER = LoggerFactory.getLogger(BubblewrapSandbox.class);
@@ -54,9 +56,7 @@ final class BubblewrapSandbox implements Sandbox {
             "/sys",
             "/proc/sys");
 
-    /** The system directories that may hold credentials, and the number of levels to search in each. */
-    private static final Map<String, Integer> PRIVATE_FILE_DEPTHS =
-            Map.of("/etc", Integer.MAX_VALUE, "/usr/local/etc", Integer.MAX_VALUE, "/usr/local", 1, "/opt", 2);
+    private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
 
     /** Replaces id 0 in the sandbox, because programs such as tar expect root to have capabilities. */
     private static final int UNPRIVILEGED_ID = 1000;
@@ -74,24 +74,27 @@ final class BubblewrapSandbox implements Sandbox {
     private final SandboxConfig config;
     private final Path dataDirectory;
     private final Path cacheDirectory;
-    private final Path accountFile;
     private final Path nodeHome;
     private final Map<String, String> environment;
     private final int userId;
     private final int groupId;
+    private final HiddenPaths hiddenPaths;
+    private final List<String> systemFileOptions;
 
     private BubblewrapSandbox(SandboxConfig config, Path dataDirectory, Map<String, String> nodeVariables)
             throws IOException {
         this.config = config;
         this.dataDirectory = dataDirectory;
         this.cacheDirectory = dataDirectory.resolve("cache");
-        this.accountFile = dataDirectory.resolve("sandbox-passwd");
         this.nodeHome = Path.of(nodeVariables.getOrDefault("HOME", System.getProperty("user.home")));
         this.environment = CommandEnvironment.createVariables(
                 nodeVariables, Map.of("HOME", cacheDirectory.toString(), "TMPDIR", "/tmp"), config.variables());
         PrivateFiles.createDirectories(cacheDirectory);
         this.userId = readOwnerId(cacheDirectory, "unix:uid");
         this.groupId = readOwnerId(cacheDirectory, "unix:gid");
+        this.hiddenPaths =
+                new HiddenPaths(config, dataDirectory, nodeHome, Toolchain.listDirectories(environment, nodeHome));
+        this.systemFileOptions = writeSystemFiles();
     }
 
     static BubblewrapSandbox open(SandboxConfig config, Path dataDirectory, Map<String, String> nodeVariables)
@@ -100,7 +103,6 @@ final class BubblewrapSandbox implements Sandbox {
                 .filter(Files::notExists)
                 .forEach(path -> LOGGER.warn("The sandbox omits {} while it does not exist", path));
         BubblewrapSandbox sandbox = new BubblewrapSandbox(config, dataDirectory.toAbsolutePath(), nodeVariables);
-        sandbox.writeAccountFile();
         sandbox.requireAvailability();
         return sandbox;
     }
@@ -108,6 +110,12 @@ final class BubblewrapSandbox implements Sandbox {
     @Override
     public List<String> createCommandPrefix(
             List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home) throws IOException {
+        return createCommandPrefix(readablePaths, writablePaths, home, config.network());
+    }
+
+    private List<String> createCommandPrefix(
+            List<Path> readablePaths, List<Path> writablePaths, Optional<CacheLayer> home, Network network)
+            throws IOException {
         MountTable table = new MountTable();
         for (Path path : Iterables.concat(
                 Toolchain.listDirectories(environment, nodeHome), Lists.transform(SYSTEM_PATHS, Path::of))) {
@@ -126,14 +134,23 @@ final class BubblewrapSandbox implements Sandbox {
         for (Path path : Iterables.concat(config.writablePaths(), writablePaths)) {
             table.addMount(path, Mount.WRITABLE);
         }
-        hideCredentials(table);
+        hiddenPaths.hidePaths(table);
 
         List<String> prefix = new ArrayList<>();
+        if (network == Network.ISOLATED) {
+            prefix.addAll(NetworkNamespace.createCommandPrefix());
+        }
         home.ifPresent(layer -> prefix.addAll(layer.createMountPrefix(cacheDirectory)));
         prefix.addAll(List.of("bwrap", "--uid", Integer.toString(userId), "--gid", Integer.toString(groupId)));
         prefix.addAll(ISOLATION_OPTIONS);
+        prefix.addAll(
+                switch (network) {
+                    case ISOLATED -> List.of("--sync-fd", NetworkNamespace.LIFETIME_DESCRIPTOR);
+                    case NONE -> List.of("--unshare-net");
+                    case HOST -> List.of();
+                });
         prefix.addAll(table.toArguments());
-        prefix.addAll(List.of("--ro-bind", accountFile.toString(), "/etc/passwd"));
+        prefix.addAll(systemFileOptions);
         prefix.addAll(List.of("/bin/sh", "-c", FIRST_PROCESS_SCRIPT, "sh"));
         return prefix;
     }
@@ -148,53 +165,75 @@ final class BubblewrapSandbox implements Sandbox {
         return environment;
     }
 
-    /** Covers credentials that lie below a visible directory, such as those in {@code /etc/mergeq}. */
-    private void hideCredentials(MountTable table) throws IOException {
-        table.hidePath(dataDirectory);
-        table.hidePath(nodeHome);
-        table.hidePrivateFiles(nodeHome, 1);
-        if (config.configFile().isPresent()) {
-            Path nodeDirectory = config.configFile().get().normalize().resolveSibling("");
-            table.hidePath(config.configFile().get());
-            table.hidePath(nodeDirectory);
-            table.hidePrivateFiles(nodeDirectory, 1);
-            // A cluster's directory holds the other nodes and the administrator's token.
-            table.hidePrivateFiles(nodeDirectory.resolve(".."), 1);
+    /** Returns the files in {@code /etc} that the sandbox extends, and the first line of each, which takes precedence. */
+    private Map<String, String> createFirstLines() throws IOException {
+        // The JVM, Bazel and ssh read the home directory from this file.
+        Map<String, String> lines = new HashMap<>(Map.of(
+                "passwd",
+                "%s:x:%d:%d::%s:/bin/sh\n"
+                        .formatted(environment.getOrDefault("USER", "mergeq"), userId, groupId, cacheDirectory)));
+        if (config.network() != Network.HOST && Files.exists(HOST_NAME_FILE)) {
+            // A test that listens on the machine's name needs an address of its own namespace.
+            lines.put("hosts", "127.0.1.1 " + Files.readString(HOST_NAME_FILE));
         }
-        for (Map.Entry<String, Integer> entry : PRIVATE_FILE_DEPTHS.entrySet()) {
-            table.hidePrivateFiles(Path.of(entry.getKey()), entry.getValue());
+        if (config.network() == Network.ISOLATED) {
+            lines.put("resolv.conf", NetworkNamespace.RESOLVER_LINE);
         }
+        return lines;
     }
 
-    /** The JVM, Bazel and ssh read the home directory from {@code /etc/passwd}, where the first matching line wins. */
-    private void writeAccountFile() throws IOException {
-        Files.writeString(
-                accountFile,
-                "%s:x:%d:%d::%s:/bin/sh\n"
-                        .formatted(environment.getOrDefault("USER", "mergeq"), userId, groupId, cacheDirectory));
-        Files.write(accountFile, Files.readAllBytes(Path.of("/etc/passwd")), StandardOpenOption.APPEND);
+    /** Writes the sandbox's versions of files in {@code /etc}, and returns the options of bwrap(1) that mount them. */
+    private List<String> writeSystemFiles() throws IOException {
+        List<String> options = new ArrayList<>();
+        for (Map.Entry<String, String> entry : createFirstLines().entrySet()) {
+            Path original = Path.of("/etc", entry.getKey());
+            if (Files.exists(original)) {
+                Path copy = Files.writeString(dataDirectory.resolve("sandbox-" + entry.getKey()), entry.getValue());
+                Files.write(copy, Files.readAllBytes(original), StandardOpenOption.APPEND);
+                options.addAll(List.of(
+                        "--ro-bind", copy.toString(), original.toRealPath().toString()));
+            }
+        }
+        return List.copyOf(options);
     }
 
     private void requireAvailability() throws IOException, InterruptedException {
-        Optional<String> problem = findProblem(Optional.empty());
-        String remedy = "Install the package bubblewrap on Linux, and allow this account to create user namespaces.";
+        LayeredCache cache = new LayeredCache(dataDirectory, "sandbox-check");
+        Optional<String> problem =
+                findProblem(Optional.of(cache.startLayer(origin -> false, origin -> false)), config.network());
+        cache.deleteFiles();
         if (problem.isEmpty()) {
-            LayeredCache cache = new LayeredCache(dataDirectory, "sandbox-check");
-            problem = findProblem(Optional.of(cache.startLayer(origin -> false, origin -> false)));
-            cache.deleteFiles();
-            remedy =
-                    "Its cache is an overlay file system, which needs Linux 5.11, unshare(1) with the right to create user"
-                            + " namespaces, and a data directory on a local file system such as ext4 or XFS.";
+            return;
         }
-        if (problem.isPresent()) {
-            throw new ConfigException("no sandbox is available for submitted code (" + problem.get() + "). " + remedy
-                    + " To let submitted code read the cluster's credentials instead, create the cluster with '--sandbox none',"
-                    + " or set 'sandbox: {type: none}' in the node's 'build' or 'repository' section");
+        Optional<String> basicProblem = findProblem(Optional.empty(), Network.HOST);
+        if (basicProblem.isPresent()) {
+            throw createRefusal(
+                    basicProblem.get(),
+                    "Install the package bubblewrap on Linux, and allow this account to create user namespaces.");
         }
+        if (findProblem(Optional.empty(), config.network()).isPresent()) {
+            throw new ConfigException("cannot give submitted code a network of its own (" + problem.get()
+                    + "). Install the packages slirp4netns and iproute2, and allow this account to read and write"
+                    + " /dev/net/tun and to create network namespaces. Two settings need neither the packages nor the"
+                    + " device: '--sandbox-network none' gives commands only a loopback interface, and '--sandbox-network"
+                    + " host' lets them share ports and reach this machine's local services. For an existing cluster, set"
+                    + " 'sandbox: {network: none}' or 'host' in the node's 'build' or 'repository' section");
+        }
+        throw createRefusal(
+                problem.get(),
+                "Its cache is an overlay file system, which needs Linux 5.11, unshare(1) with the right to create user"
+                        + " namespaces, and a data directory on a local file system such as ext4 or XFS.");
     }
 
-    private Optional<String> findProblem(Optional<CacheLayer> home) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(createCommandPrefix(List.of(), List.of(), home));
+    private static ConfigException createRefusal(String problem, String remedy) {
+        return new ConfigException("no sandbox is available for submitted code (" + problem + "). " + remedy
+                + " To let submitted code read the cluster's credentials instead, create the cluster with '--sandbox none',"
+                + " or set 'sandbox: {type: none}' in the node's 'build' or 'repository' section");
+    }
+
+    private Optional<String> findProblem(Optional<CacheLayer> home, Network network)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(createCommandPrefix(List.of(), List.of(), home, network));
         command.addAll(List.of("/bin/sh", "-c", ": >\"$0/file\"", cacheDirectory.toString()));
         Process process;
         try {
@@ -203,7 +242,7 @@ final class BubblewrapSandbox implements Sandbox {
             return Optional.of(command.get(0) + " is not on PATH");
         }
         String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-        return process.waitFor() == 0 ? Optional.empty() : Optional.of(output);
+        return process.waitFor() == 0 ? Optional.empty() : Optional.of(output.replace("\n", "; "));
     }
 
     private static int readOwnerId(Path path, String attribute) throws IOException {

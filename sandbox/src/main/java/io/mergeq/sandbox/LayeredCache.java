@@ -56,8 +56,7 @@ public final class LayeredCache {
      * @param isLanded whether all the code of an origin has landed
      * @param isReadable whether the command may read a layer although its code has not landed
      */
-    public CacheLayer startLayer(OriginTest isLanded, OriginTest isReadable)
-            throws IOException, InterruptedException {
+    public CacheLayer startLayer(OriginTest isLanded, OriginTest isReadable) throws IOException, InterruptedException {
         mergeLandedLayers(isLanded);
         return createLayer(findNewestChain(isReadable));
     }

@@ -87,6 +87,7 @@ final class MountTable {
 
     /** Returns the options of bwrap(1) that create this file system. */
     List<String> toArguments() {
+        pinHiddenPaths();
         List<String> arguments = new ArrayList<>();
         // An empty directory becomes read-only last, because the mount points below it must be created first.
         List<String> remountArguments = new ArrayList<>(List.of("--remount-ro", "/"));
@@ -119,6 +120,19 @@ final class MountTable {
         return arguments;
     }
 
+    /** Makes mount points of the writable directories above each hidden path, so that a command cannot rename them. */
+    private void pinHiddenPaths() {
+        for (Path path : List.copyOf(mounts.keySet())) {
+            if (mounts.get(path) == Mount.HIDDEN) {
+                for (Path parent = path.getParent();
+                        parent != null && findMount(parent) == Mount.WRITABLE && !mounts.containsKey(parent);
+                        parent = parent.getParent()) {
+                    mounts.put(parent, Mount.WRITABLE);
+                }
+            }
+        }
+    }
+
     private void hideIfPrivate(Path path) {
         try {
             if (!Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_READ)) {
@@ -131,12 +145,18 @@ final class MountTable {
 
     /** Returns whether a command sees the host's file at {@code path}. */
     private boolean isVisible(@Nullable Path path) {
+        Mount mount = findMount(path);
+        return mount == Mount.READABLE || mount == Mount.WRITABLE;
+    }
+
+    /** Returns the entry that decides about {@code path}. */
+    private Mount findMount(@Nullable Path path) {
         for (Path ancestor = path; ancestor != null; ancestor = ancestor.getParent()) {
             Mount mount = mounts.get(ancestor);
             if (mount != null) {
-                return mount == Mount.READABLE || mount == Mount.WRITABLE;
+                return mount;
             }
         }
-        return false;
+        return Mount.HIDDEN;
     }
 }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
+import io.mergeq.config.ConfigException;
+import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.SandboxConfig;
+import io.mergeq.config.SandboxConfig.Network;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +23,8 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every file that a command tries to reach is one that the test has created. */
 class BubblewrapSandboxTest {
@@ -27,15 +34,20 @@ class BubblewrapSandboxTest {
     private final Path checkout;
     private final Map<String, String> nodeVariables;
 
+    private int commandCount;
+
     @BeforeAll
     static void requireBubblewrap() throws Exception {
         assumeTrue(
                 "true".equals(System.getenv("CI"))
-                        || new ProcessBuilder("sh", "-c", "command -v bwrap")
+                        || new ProcessBuilder(
+                                                "sh",
+                                                "-c",
+                                                "command -v bwrap && command -v slirp4netns && test -w /dev/net/tun")
                                         .start()
                                         .waitFor()
                                 == 0,
-                "bwrap is not on PATH");
+                "bwrap, slirp4netns or access to /dev/net/tun is missing");
     }
 
     BubblewrapSandboxTest(@TempDir Path directory) throws IOException {
@@ -94,6 +106,92 @@ class BubblewrapSandboxTest {
     }
 
     @Test
+    void hidesEveryClusterAndNodeBelowAConfiguredPath() throws Exception {
+        writeFiles(
+                "public/worker.yaml",
+                "cluster/cluster.lock",
+                "cluster/coordinator-1/coordinator.yaml",
+                "cluster/workers/a/worker.yaml",
+                "a/b/c/d/e/cluster/cluster.lock",
+                "a/b/c/d/e/cluster/client.yaml",
+                "a/b/worker-data/process.lock",
+                "a/b/worker-data/builds/0/checkout/file",
+                "jobs/mergeq-jobs",
+                "jobs/1/builds/0/checkout/file",
+                "data/checkout/source/process.lock");
+        Files.writeString(directory.resolve("a/client.yaml"), "format: mergeq-client/1\ntext\n");
+        SandboxConfig config = new SandboxConfig(
+                SandboxConfig.Type.BUBBLEWRAP,
+                List.of(),
+                List.of(directory),
+                List.of(),
+                Optional.of(directory.resolve("cluster/workers/a/worker.yaml")));
+        Files.createFile(DirectoryMarker.NODE_DATA.getFile(directory.resolve("data")));
+
+        assertThat(listReadableFiles(config))
+                .containsExactlyInAnyOrder("public/worker.yaml", "data/checkout/source/process.lock");
+        runCommand(config, "cd ../..; mv a/b a/renamed; touch a/b/file");
+        assertThat(directory.resolve("a/renamed")).doesNotExist();
+        assertThat(directory.resolve("a/b/file")).exists();
+    }
+
+    @Test
+    void hidesClusterInsideAnInstallationOnPath() throws Exception {
+        writeFiles("home/tool/lib/a", "home/tool/var/cluster/cluster.lock", "home/tool/var/cluster/client.yaml");
+
+        assertThat(listReadableFiles(SandboxConfig.DEFAULT)).containsExactly("home/tool/lib/a");
+    }
+
+    @Test
+    void refusesToShowADataDirectory() throws Exception {
+        writeFiles("jobs/mergeq-jobs");
+
+        assertThatThrownBy(() -> runCommand(SandboxConfig.DEFAULT.withWritablePaths(directory.resolve("jobs")), "true"))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("is a data directory");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Network.class)
+    void reachesTheLoopbackOfTheNodeOnlyWithItsNetwork(Network network) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            String command = "(: </dev/tcp/127.0.0.1/%d) && echo connected".formatted(server.getLocalPort());
+
+            assertThat(runCommand(SandboxConfig.DEFAULT.withNetwork(network), command))
+                    .isEqualTo(network == Network.HOST ? "connected\n" : "");
+        }
+    }
+
+    @Test
+    void concurrentCommandsHaveDifferentNetworkNamespaces() throws Exception {
+        RepeatedCommand first = createCommand(SandboxConfig.DEFAULT, "readlink /proc/self/ns/net");
+        String namespace = first.runCommand(TIMEOUT).output();
+
+        assertThat(runCommand(SandboxConfig.DEFAULT, "readlink /proc/self/ns/net"))
+                .startsWith("net:")
+                .isNotEqualTo(namespace);
+        first.stopSandbox();
+    }
+
+    /** It only reads the routing table, and sends no packet. */
+    @Test
+    void routesEverythingButLinkLocalAndLoopbackAddresses() throws Exception {
+        String output = runCommand(
+                SandboxConfig.DEFAULT, "ip route del prohibit 169.254.0.0/16; ip route; ip -6 route show default");
+
+        assertThat(output.lines().map(String::strip))
+                .contains("prohibit 169.254.0.0/16", "prohibit 127.0.0.0/8")
+                .filteredOn(line -> line.startsWith("default"))
+                .containsExactly("default via 198.51.100.2 dev tap0");
+    }
+
+    @Test
+    void resolvesTheNameOfTheMachineToItsOwnLoopback() throws Exception {
+        assertThat(runCommand(SandboxConfig.DEFAULT, "getent -s files ahostsv4 \"$(uname -n)\""))
+                .startsWith("127.");
+    }
+
+    @Test
     void showsConfiguredPathThroughItsSymbolicLink() throws Exception {
         writeFiles("version-2/file");
         Path link = Files.createSymbolicLink(directory.resolve("current"), Path.of("version-2"));
@@ -135,13 +233,16 @@ class BubblewrapSandboxTest {
     }
 
     private String runCommand(SandboxConfig config, String command) throws Exception {
-        return createCommand(config, command).runCommand(TIMEOUT).output();
+        RepeatedCommand repeatedCommand = createCommand(config, command);
+        String output = repeatedCommand.runCommand(TIMEOUT).output();
+        repeatedCommand.stopSandbox();
+        return output;
     }
 
     private RepeatedCommand createCommand(SandboxConfig config, String command) throws Exception {
         return new RepeatedCommand(
                 BubblewrapSandbox.open(config, directory.resolve("data"), nodeVariables),
-                new LayeredCache(directory.resolve("data"), "test"),
+                new LayeredCache(directory.resolve("data"), "test-" + commandCount++),
                 checkout,
                 command,
                 1 << 20);

@@ -8,6 +8,7 @@ import io.mergeq.config.ClusterDefinition;
 import io.mergeq.config.ConfigEditor;
 import io.mergeq.config.CoordinatorConfig;
 import io.mergeq.config.Credentials;
+import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.Timings;
 import io.mergeq.config.WorkerConfig;
@@ -64,7 +65,7 @@ public record ClusterDirectory(Path root) {
     FileChannel acquireLock() throws IOException {
         PrivateFiles.createDirectories(root);
         FileChannel channel =
-                FileChannel.open(root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileChannel.open(DirectoryMarker.CLUSTER.getFile(root), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
     }

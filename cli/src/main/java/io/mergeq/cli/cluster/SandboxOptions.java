@@ -23,6 +23,12 @@ final class SandboxOptions {
     private Optional<SandboxConfig.Type> type = Optional.empty();
 
     @Option(
+            names = "--sandbox-network",
+            paramLabel = "MODE",
+            description = "One of isolated (the default), none and host. With host, concurrent builds share ports.")
+    private Optional<SandboxConfig.Network> network = Optional.empty();
+
+    @Option(
             names = "--sandbox-read",
             paramLabel = "PATH",
             description = "A further path that build and target commands may read. Repeatable.")
@@ -48,12 +54,14 @@ final class SandboxOptions {
                 resolvePaths(readablePaths),
                 resolvePaths(writablePaths),
                 variables,
-                Optional.empty());
+                Optional.empty(),
+                network.orElse(SandboxConfig.DEFAULT.network()));
     }
 
     /** Returns whether {@code stored} has every value that these options name. */
     boolean isSatisfiedBy(SandboxConfig stored) {
         return type.orElse(stored.type()) == stored.type()
+                && network.orElse(stored.network()) == stored.network()
                 && stored.readablePaths().containsAll(resolvePaths(readablePaths))
                 && stored.writablePaths().containsAll(resolvePaths(writablePaths))
                 && stored.variables().containsAll(variables);

@@ -4,6 +4,8 @@ import io.mergeq.cli.CommandException;
 import io.mergeq.cli.Converters;
 import io.mergeq.cli.ExitStatus;
 import io.mergeq.cli.LabelOption;
+import io.mergeq.config.DirectoryMarker;
+import io.mergeq.config.PrivateFiles;
 import io.mergeq.config.WorkerConfig;
 import io.mergeq.worker.JobClaimClient;
 import io.mergeq.worker.JobLimits;
@@ -61,9 +63,11 @@ public final class JobCommand implements Callable<Integer> {
                     "the environment variable " + TICKET_VARIABLE + " must hold the ticket from the launcher");
         }
         WorkerConfig stored = labels.applyLabels(WorkerConfig.load(runner.getConfigFile()));
+        Path parent = runner.resolveDataDirectory(stored.dataDirectory());
+        PrivateFiles.replaceFile(DirectoryMarker.JOB_DATA.getFile(parent), "");
         // Concurrent jobs on one machine take different subdirectories, and later jobs reuse their mirrors and caches.
         for (int index = 0; ; index++) {
-            Path directory = runner.resolveDataDirectory(stored.dataDirectory()).resolve(Integer.toString(index));
+            Path directory = parent.resolve(Integer.toString(index));
             Optional<ProcessLock> lock = ProcessLock.tryAcquire(directory);
             if (lock.isPresent()) {
                 try (ProcessLock heldLock = lock.get()) {

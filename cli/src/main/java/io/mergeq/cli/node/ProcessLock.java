@@ -2,6 +2,7 @@ package io.mergeq.cli.node;
 
 import io.mergeq.cli.CommandException;
 import io.mergeq.cli.ExitStatus;
+import io.mergeq.config.DirectoryMarker;
 import io.mergeq.config.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,8 +20,6 @@ import java.util.Optional;
  * running process. The lock ends with the process, so a pid that was recycled after a crash is never reported.
  */
 public final class ProcessLock implements AutoCloseable {
-    private static final String FILE_NAME = "process.lock";
-
     // The owner locks the first byte, writes its pid, and then locks the second. Readers test only the second, so they
     // neither see a predecessor's pid nor make a starting node fail.
     private static final long OWNER_OFFSET = 0;
@@ -44,7 +43,7 @@ public final class ProcessLock implements AutoCloseable {
     static Optional<ProcessLock> tryAcquire(Path dataDirectory) throws IOException {
         PrivateFiles.createDirectories(dataDirectory);
         FileChannel channel =
-                FileChannel.open(dataDirectory.resolve(FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileChannel.open(DirectoryMarker.NODE_DATA.getFile(dataDirectory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock(OWNER_OFFSET, 1, false) == null) {
             channel.close();
             return Optional.empty();
@@ -57,7 +56,7 @@ public final class ProcessLock implements AutoCloseable {
 
     /** Returns the process that runs on {@code dataDirectory}. That process itself must not call this method. */
     public static synchronized Optional<ProcessHandle> findOwner(Path dataDirectory) {
-        Path file = dataDirectory.resolve(FILE_NAME);
+        Path file = DirectoryMarker.NODE_DATA.getFile(dataDirectory);
         try (FileChannel channel = FileChannel.open(file)) {
             if (channel.tryLock(PID_WRITTEN_OFFSET, 1, true) != null) {
                 return Optional.empty();

@@ -8,10 +8,12 @@ import java.lang.annotation.Target;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.EnabledIf;
 
-/** Skips a test class that runs commands in the default sandbox unless {@code bwrap} is on the path. CI never skips it. */
+/** Skips a test class that runs commands in the default sandbox unless this account can start it. CI never skips it. */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
-@EnabledIf(value = "io.mergeq.git.testing.RequiresSandbox$Condition#isEnabled", disabledReason = "bwrap is not on PATH")
+@EnabledIf(
+        value = "io.mergeq.git.testing.RequiresSandbox$Condition#isEnabled",
+        disabledReason = "bwrap, slirp4netns or access to /dev/net/tun is missing")
 public @interface RequiresSandbox {
     /** The condition that JUnit evaluates. */
     final class Condition {
@@ -19,8 +21,12 @@ public @interface RequiresSandbox {
 
         static boolean isEnabled() {
             return "true".equals(System.getenv("CI"))
-                    || Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-                            .anyMatch(directory -> new File(directory, "bwrap").canExecute());
+                    || (isOnPath("bwrap") && isOnPath("slirp4netns") && new File("/dev/net/tun").canWrite());
+        }
+
+        private static boolean isOnPath(String program) {
+            return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                    .anyMatch(directory -> new File(directory, program).canExecute());
         }
     }
 }
