@@ -64,8 +64,8 @@ public record ClusterDirectory(Path root) {
     /** Waits until no other command modifies this directory. Closing the result releases the lock. */
     FileChannel acquireLock() throws IOException {
         PrivateFiles.createDirectories(root);
-        FileChannel channel =
-                FileChannel.open(DirectoryMarker.CLUSTER.getFile(root), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(
+                DirectoryMarker.CLUSTER.getFile(root), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
     }

@@ -42,8 +42,8 @@ public final class ProcessLock implements AutoCloseable {
     /** Returns nothing if another process holds the lock. */
     static Optional<ProcessLock> tryAcquire(Path dataDirectory) throws IOException {
         PrivateFiles.createDirectories(dataDirectory);
-        FileChannel channel =
-                FileChannel.open(DirectoryMarker.NODE_DATA.getFile(dataDirectory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(
+                DirectoryMarker.NODE_DATA.getFile(dataDirectory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock(OWNER_OFFSET, 1, false) == null) {
             channel.close();
             return Optional.empty();
