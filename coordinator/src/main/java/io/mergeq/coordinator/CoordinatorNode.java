@@ -175,7 +175,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Mirror mirror = repository.isShadow() ? writableMirror.withoutPushes() : writableMirror;
         codeHost.ifPresent(host -> addCloseAction(GitCredentialRefresher.start(host, repository, mirror)::close));
         TargetAnalyzer targets = TargetAnalyzer.create(mirror, repository);
-        MainlineInspector inspector = new MainlineInspector(mirror, targets);
+        MainlineInspector inspector = new MainlineInspector(
+                mirror, targets, id -> service.getHistory().findChange(id));
         addCloseAction(TargetGraphCheck.start(repository, service, targets, inspector.getJobTargets(), health)::close);
         LandingOptions options = LandingOptions.fromConfig(repository.landing());
         BranchService branches = BranchService.start(config, service, mirror, targets, options.commits());

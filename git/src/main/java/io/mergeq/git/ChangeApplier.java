@@ -21,10 +21,6 @@ public final class ChangeApplier {
     private final CommitOptions options;
     private final CommitWriter writer;
     private final TreeMerger merger;
-    private final RevertDetector reverts;
-
-    /** A tree with the content of {@code restoredBases}, which the mainline had reverted. */
-    private record Restoration(TreeMerger.Merge merge, List<String> restoredBases) {}
 
     public ChangeApplier(Mirror mirror) {
         this(mirror, CommitOptions.DEFAULT);
@@ -35,12 +31,11 @@ public final class ChangeApplier {
         this.options = options;
         this.writer = new CommitWriter(mirror, options);
         this.merger = new TreeMerger(mirror);
-        this.reverts = new RevertDetector(mirror);
     }
 
     /**
      * Fetches what is missing, and merges each change's own diff onto {@code mainlineCommit} as one commit, in order.
-     * It stops at the first change that conflicts. Equal arguments give equal ids, unless the commits are signed.
+     * It stops at the first change that does not apply. Equal arguments give equal ids, unless the commits are signed.
      *
      * @param commitTimeS the committer time, in seconds since the epoch
      */
@@ -82,65 +77,49 @@ public final class ChangeApplier {
         String tree = mirror.readTreeId(tip);
         List<String> commits = new ArrayList<>();
         Set<ChangeId> emptyChanges = new HashSet<>();
-        Set<ChangeId> restoringChanges = new HashSet<>();
         ChangeSources sources = new ChangeSources(mirror.getGit(), mainlineCommit, changes);
         for (int index = 0; index < changes.size(); index++) {
-            ChangeSources.Source source = sources.getSource(index);
+            ChangeSources.Source source = sources.takeSource();
             ChangeId id = source.id();
             GitChange change = source.change();
-            if (change.stackParent() != null || !change.squashedBases().isEmpty()) {
-                disjointMerger.awaitWrites();
-            }
-            Restoration restoration = restoreRevertedBases(change, mainlineCommit, tip, tree);
-            TreeMerger.Merge merge = restoration.merge();
-            if (merge.clean()) {
-                merge = mergeSource(merge.tree(), source, disjointMerger);
-            }
-            SquashedMessage message = sources.readMessage(source, restoration.restoredBases());
+            TreeMerger.Merge merge = mergeSource(tree, mainlineCommit, source, disjointMerger);
             if (!merge.clean()) {
-                String conflict = new ConflictDescriber(mirror, merger)
-                        .describeConflict(tip, source.bases(), change.commit(), merge.conflictingPaths());
+                String conflict =
+                        new ConflictDescriber(mirror, merger).describeConflict(tip, mainlineCommit, change, merge);
+                return new ApplyResult(tip, commits, emptyChanges, new ApplyResult.Failure(id, conflict));
+            }
+            SquashedMessage message;
+            try {
+                message = SquashedMessage.composeMessage(
+                        mirror.getGit(), id, change, source.commits().run());
+            } catch (OutputLimitException e) {
                 return new ApplyResult(
-                        tip, commits, emptyChanges, restoringChanges, new ApplyResult.Failure(id, conflict));
+                        tip,
+                        commits,
+                        emptyChanges,
+                        new ApplyResult.Failure(id, "the branch " + SquashedMessage.SIZE_ERROR));
             }
             if (merge.tree().equals(tree)) {
                 emptyChanges.add(id);
-            } else if (!restoration.restoredBases().isEmpty()) {
-                restoringChanges.add(id);
             }
             tree = merge.tree();
             List<String> parents = options.mergesCommits() ? List.of(tip, change.commit()) : List.of(tip);
             tip = writer.writeCommit(tree, parents, message.author(), commitTimeS, message.text());
             commits.add(tip);
         }
-        return new ApplyResult(tip, commits, emptyChanges, restoringChanges, null);
+        return new ApplyResult(tip, commits, emptyChanges, null);
     }
 
-    private TreeMerger.Merge mergeSource(String tree, ChangeSources.Source source, DisjointMerger disjointMerger)
+    private TreeMerger.Merge mergeSource(
+            String tree, String mainlineCommit, ChangeSources.Source source, DisjointMerger disjointMerger)
             throws GitException {
         String commit = source.change().commit();
         Optional<String> mergedTree =
                 source.mergeBase().run().flatMap(base -> disjointMerger.tryMerge(tree, base, commit));
         if (mergedTree.isPresent()) {
-            return new TreeMerger.Merge(mergedTree.get(), true, List.of());
+            return TreeMerger.Merge.forTree(mergedTree.get());
         }
         disjointMerger.awaitWrites();
-        return merger.mergeCommit(tree, source.bases(), commit);
-    }
-
-    /** Merges the landed commits of the branch again if they have been reverted, as {@code git merge} would. */
-    private Restoration restoreRevertedBases(GitChange change, String mainlineCommit, String tip, String tree)
-            throws GitException {
-        TreeMerger.Merge result = new TreeMerger.Merge(tree, true, List.of());
-        List<String> restoredBases = new ArrayList<>();
-        for (GitChange.SquashedBase base : reverts.listSquashedBases(change, tip)) {
-            TreeMerger.Merge merge = merger.mergeCommit(result.tree(), List.of(mainlineCommit), base.commit());
-            Set<String> paths = reverts.listAffectedPaths(result.tree(), merge);
-            if (result.clean() && !paths.isEmpty() && reverts.isReverted(base, tip, paths)) {
-                result = merge;
-                restoredBases.add(base.commit());
-            }
-        }
-        return new Restoration(result, restoredBases);
+        return merger.mergeChange(tree, mainlineCommit, source.change());
     }
 }

@@ -1,12 +1,14 @@
 package io.mergeq.git;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.queue.ChangeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Reads what the application of each change needs, apart from the tree that it is applied to. Starting a process dominates
@@ -21,22 +23,21 @@ final class ChangeSources {
     private final Git git;
     private final String mainlineCommit;
     private final List<BuildRequest.TreeChange> changes;
-    private final List<Source> sources = new ArrayList<>();
+    private final Deque<Source> sources = new ArrayDeque<>();
+    private int startedCount;
     private Map<GitChange, List<SquashedMessage.SourceCommit>> linearBranches = Map.of();
 
     /**
      * One change.
      *
-     * @param bases the commits that the tree counts as a descendant of
      * @param mergeBase returns the only merge base, or nothing if git must merge
-     * @param message returns the message for a merge that restores no reverted commit
+     * @param commits returns its own commits, oldest first
      */
     record Source(
             ChangeId id,
             GitChange change,
-            List<String> bases,
             GitTask<Optional<String>> mergeBase,
-            GitTask<SquashedMessage> message) {}
+            GitTask<List<SquashedMessage.SourceCommit>> commits) {}
 
     ChangeSources(Git git, String mainlineCommit, List<BuildRequest.TreeChange> changes) {
         this.git = git;
@@ -44,53 +45,40 @@ final class ChangeSources {
         this.changes = changes;
     }
 
-    Source getSource(int index) throws GitException {
-        while (sources.size() < Math.min(changes.size(), index + PREFETCH_COUNT)) {
-            if (sources.size() % LinearBranches.MAX_CHANGE_COUNT == 0 && changes.size() >= MIN_DISJOINT_MERGE_COUNT) {
+    /** Returns the next change. */
+    Source takeSource() throws GitException {
+        while (startedCount < changes.size() && sources.size() < PREFETCH_COUNT) {
+            if (startedCount % LinearBranches.MAX_CHANGE_COUNT == 0 && changes.size() >= MIN_DISJOINT_MERGE_COUNT) {
                 linearBranches = LinearBranches.readBranches(
                         git,
                         mainlineCommit,
                         changes.stream()
-                                .skip(sources.size())
+                                .skip(startedCount)
                                 .limit(LinearBranches.MAX_CHANGE_COUNT)
                                 .map(change -> GitChange.fromPayload(change.payload()))
                                 .toList());
             }
-            sources.add(startReads(changes.get(sources.size())));
+            sources.add(startReads(changes.get(startedCount++)));
         }
-        return sources.get(index);
-    }
-
-    /** Returns the message of {@code source}, which also describes {@code restoredBases}. */
-    SquashedMessage readMessage(Source source, List<String> restoredBases) throws GitException {
-        return restoredBases.isEmpty()
-                ? source.message().run()
-                : readMessage(source.id(), source.change(), source.bases(), restoredBases);
+        return sources.remove();
     }
 
     private Source startReads(BuildRequest.TreeChange treeChange) {
         GitChange change = GitChange.fromPayload(treeChange.payload());
-        // The mainline may have gained some of the change's commits since its submission.
-        List<String> bases = Stream.concat(Stream.of(mainlineCommit), change.baseCommits().stream())
-                .distinct()
-                .toList();
         List<SquashedMessage.SourceCommit> commits = linearBranches.get(change);
         if (commits != null) {
             return new Source(
-                    treeChange.id(),
-                    change,
-                    bases,
-                    () -> Optional.of(commits.get(0).parents()),
-                    () -> SquashedMessage.composeMessage(git, treeChange.id(), change, commits));
+                    treeChange.id(), change, () -> Optional.of(commits.get(0).parents()), () -> commits);
         }
         return new Source(
                 treeChange.id(),
                 change,
-                bases,
                 changes.size() < MIN_DISJOINT_MERGE_COUNT
+                                || !change.computedBase().merges().isEmpty()
                         ? Optional::empty
-                        : GitTask.startTask(() -> findMergeBase(change.commit(), bases)),
-                GitTask.startTask(() -> readMessage(treeChange.id(), change, bases, List.of())));
+                        : GitTask.startTask(
+                                () -> findMergeBase(change.commit(), change.listMergeAncestors(mainlineCommit))),
+                GitTask.startTask(() -> readOwnCommits(change)));
     }
 
     /** With several {@code bases}, git uses a hypothetical merge of them, as {@link TreeMerger} does. */
@@ -102,11 +90,18 @@ final class ChangeSources {
         return mergeBases.size() == 1 ? Optional.of(mergeBases.get(0)) : Optional.empty();
     }
 
-    private SquashedMessage readMessage(ChangeId id, GitChange change, List<String> bases, List<String> restoredBases)
-            throws GitException {
-        List<String> excludedCommits = Stream.concat(bases.stream(), change.landedCommits().stream())
-                .filter(commit -> !restoredBases.contains(commit))
-                .toList();
-        return SquashedMessage.readMessage(git, id, change, excludedCommits);
+    private List<SquashedMessage.SourceCommit> readOwnCommits(GitChange change) throws GitException {
+        List<SquashedMessage.SourceCommit> commits = new ArrayList<>();
+        List<String> revertedCommits = change.computedBase().revertedCommits();
+        if (!revertedCommits.isEmpty()) {
+            List<String> revisions = new ArrayList<>(List.of("--no-walk=unsorted"));
+            revisions.addAll(Lists.reverse(revertedCommits));
+            commits.addAll(SquashedMessage.readCommits(git, revisions));
+        }
+        List<String> range = new ArrayList<>(List.of(change.commit(), "--not", mainlineCommit));
+        range.addAll(change.baseCommits());
+        range.addAll(change.landedCommits());
+        commits.addAll(SquashedMessage.readCommits(git, range));
+        return commits;
     }
 }

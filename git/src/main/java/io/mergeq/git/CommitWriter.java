@@ -63,7 +63,8 @@ public final class CommitWriter {
         ProcessBuilder builder =
                 new ProcessBuilder("ssh-keygen", "-q", "-Y", "sign", "-n", "git", "-f", key.toString());
         builder.environment().putAll(Map.of("SSH_ASKPASS", "false", "SSH_ASKPASS_REQUIRE", "force"));
-        return GitProcess.runProcess(builder, "commit signing with ssh-keygen", text, SIGNING_TIMEOUT, null)
+        return GitProcess.runProcess(
+                        builder, "commit signing with ssh-keygen", text, SIGNING_TIMEOUT, Integer.MAX_VALUE, null)
                 .requireSuccess()
                 .output();
     }

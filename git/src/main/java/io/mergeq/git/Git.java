@@ -43,6 +43,7 @@ public final class Git {
     private final ResultCheck resultCheck;
     private final @Nullable StallDetector stallDetector;
     private final List<String> commandPrefix;
+    private final int maxOutputBytes;
 
     /** Receives the result of each command before it is returned. */
     interface ResultCheck {
@@ -51,7 +52,7 @@ public final class Git {
 
     /** Creates a runner that ignores the system's and the user's git configuration. */
     public Git(Path directory) {
-        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {}, null, List.of());
+        this(directory, DEFAULT_TIMEOUT, Map.of(), false, result -> {}, null, List.of(), Integer.MAX_VALUE);
     }
 
     private Git(
@@ -61,7 +62,8 @@ public final class Git {
             boolean readsUserConfig,
             ResultCheck resultCheck,
             @Nullable StallDetector stallDetector,
-            List<String> commandPrefix) {
+            List<String> commandPrefix,
+            int maxOutputBytes) {
         this.directory = directory;
         this.timeout = timeout;
         this.environment = environment;
@@ -69,6 +71,7 @@ public final class Git {
         this.resultCheck = resultCheck;
         this.stallDetector = stallDetector;
         this.commandPrefix = commandPrefix;
+        this.maxOutputBytes = maxOutputBytes;
     }
 
     /** Returns {@code text} with the user name and password of each URL replaced. */
@@ -77,31 +80,71 @@ public final class Git {
     }
 
     public Git withTimeout(Duration newTimeout) {
-        return new Git(directory, newTimeout, environment, readsUserConfig, resultCheck, stallDetector, commandPrefix);
+        return new Git(
+                directory,
+                newTimeout,
+                environment,
+                readsUserConfig,
+                resultCheck,
+                stallDetector,
+                commandPrefix,
+                maxOutputBytes);
+    }
+
+    /** Returns a runner that throws an {@link OutputLimitException} instead of reading more than {@code maxBytes}. */
+    public Git withOutputLimit(int maxBytes) {
+        return new Git(
+                directory, timeout, environment, readsUserConfig, resultCheck, stallDetector, commandPrefix, maxBytes);
     }
 
     public Git withVariable(String name, String value) {
         Map<String, String> extended = new HashMap<>(environment);
         extended.put(name, value);
-        return new Git(directory, timeout, extended, readsUserConfig, resultCheck, stallDetector, commandPrefix);
+        return new Git(
+                directory,
+                timeout,
+                extended,
+                readsUserConfig,
+                resultCheck,
+                stallDetector,
+                commandPrefix,
+                maxOutputBytes);
     }
 
     /** Returns a runner that puts the words of {@code prefix}, such as a sandbox's command line, before {@code git}. */
     public Git withCommandPrefix(List<String> prefix) {
-        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, stallDetector, prefix);
+        return new Git(
+                directory, timeout, environment, readsUserConfig, resultCheck, stallDetector, prefix, maxOutputBytes);
     }
 
     /** Returns a runner that reads the user's configuration, for its credential helpers, proxies and SSH settings. */
     Git withUserConfig() {
-        return new Git(directory, timeout, environment, true, resultCheck, stallDetector, commandPrefix);
+        return new Git(
+                directory, timeout, environment, true, resultCheck, stallDetector, commandPrefix, maxOutputBytes);
     }
 
     Git withResultCheck(ResultCheck newCheck) {
-        return new Git(directory, timeout, environment, readsUserConfig, newCheck, stallDetector, commandPrefix);
+        return new Git(
+                directory,
+                timeout,
+                environment,
+                readsUserConfig,
+                newCheck,
+                stallDetector,
+                commandPrefix,
+                maxOutputBytes);
     }
 
     Git withStallDetector(StallDetector newDetector) {
-        return new Git(directory, timeout, environment, readsUserConfig, resultCheck, newDetector, commandPrefix);
+        return new Git(
+                directory,
+                timeout,
+                environment,
+                readsUserConfig,
+                resultCheck,
+                newDetector,
+                commandPrefix,
+                maxOutputBytes);
     }
 
     /** Runs git, and throws unless it exits with status 0. */
@@ -120,7 +163,7 @@ public final class Git {
         String subcommand = arguments.get(0);
         GitProcess.Monitor monitor =
                 stallDetector == null ? null : stallDetector.createMonitor(builder, subcommand, timeout);
-        GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, monitor);
+        GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, maxOutputBytes, monitor);
         resultCheck.checkResult(result);
         return result;
     }

@@ -1,7 +1,5 @@
 package io.mergeq.git;
 
-import com.google.common.collect.Lists;
-import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Payload;
 import java.io.IOException;
 import java.util.List;
@@ -14,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param branch the submitted branch, for display and supersession only
  * @param commit the pinned commit
- * @param baseCommits ancestors of {@code commit} whose content is not part of the change: its merge base with the
- *     mainline, and the pinned commit of each change that it is stacked on, whether pending or landed
- * @param landedCommits further ancestors whose messages are not part of the change; their squashed form is in a base
- * @param squashedBases the elements of {@code baseCommits} that had landed at submission
- * @param stackParent the change that was pending at submission and that it is stacked on, if that lands squashed
+ * @param baseCommits the latest ancestors of {@code commit} that are on the mainline or belong to other changes
+ * @param landedCommits further ancestors that are not part of the change; their squashed form is in a base
+ * @param mergeBases its merge bases with the mainline at submission; empty if unknown
+ * @param computedBase how {@code baseCommits} combine into the base of the change's own diff
  * @param pathDigest identifies the paths from which its targets were computed; empty if unknown
  * @param submitter the user who submitted it; empty if unknown
  * @param subject precedes the messages of its commits, or replaces them if it ends with a line feed; may be empty
@@ -29,25 +26,23 @@ public record GitChange(
         String commit,
         List<String> baseCommits,
         List<String> landedCommits,
-        List<SquashedBase> squashedBases,
-        @Nullable StackParent stackParent,
+        List<String> mergeBases,
+        ComputedBase computedBase,
         String pathDigest,
         String submitter,
         String subject,
         @Nullable TagVersion tagVersion) {
     private static final String PAYLOAD_TYPE = "git/2";
+
+    /** The same format, in a build request. Workers of release 0.4 and earlier refuse it, as they would build another tree. */
+    private static final String COMPUTED_BASE_PAYLOAD_TYPE = "git/3";
+
     private static final Pattern COMMIT_ID = Pattern.compile("[0-9a-f]{40}");
-
-    /** A {@code commit} of the branch whose content landed squashed, in {@code mainlineCommit} and perhaps later commits. */
-    public record SquashedBase(String commit, String mainlineCommit) {}
-
-    /** A {@code change}, and the elements of {@link GitChange#baseCommits} that belong to it or its pending ancestors. */
-    public record StackParent(ChangeId change, List<String> baseCommits) {}
 
     public GitChange {
         baseCommits = List.copyOf(baseCommits);
         landedCommits = List.copyOf(landedCommits);
-        squashedBases = List.copyOf(squashedBases);
+        mergeBases = List.copyOf(mergeBases);
         if (baseCommits.isEmpty()
                 || !Stream.concat(Stream.of(commit), baseCommits.stream()).allMatch(COMMIT_ID.asMatchPredicate())) {
             throw new IllegalArgumentException("commit and at least one of baseCommits must be full commit ids, got "
@@ -56,25 +51,32 @@ public record GitChange(
     }
 
     public GitChange(String branch, String commit, List<String> baseCommits) {
-        this(branch, commit, baseCommits, List.of(), List.of(), null, "", "", "", null);
+        this(branch, commit, baseCommits, List.of(), List.of(), ComputedBase.NONE, "", "", "", null);
     }
 
     public GitChange withSubmission(String newPathDigest, String newSubmitter, String newSubject) {
-        return copyBranch(stackParent, newPathDigest, newSubmitter, newSubject, tagVersion);
+        return copyBranch(newPathDigest, newSubmitter, newSubject, tagVersion);
     }
 
     public GitChange withTagVersion(@Nullable TagVersion newTagVersion) {
-        return copyBranch(stackParent, pathDigest, submitter, subject, newTagVersion);
+        return copyBranch(pathDigest, submitter, subject, newTagVersion);
     }
 
-    public GitChange withStackParent(@Nullable StackParent newStackParent) {
-        return copyBranch(newStackParent, pathDigest, submitter, subject, tagVersion);
-    }
-
-    private GitChange copyBranch(
-            @Nullable StackParent parent, String digest, String user, String text, @Nullable TagVersion tags) {
+    private GitChange copyBranch(String digest, String user, String text, @Nullable TagVersion tags) {
         return new GitChange(
-                branch, commit, baseCommits, landedCommits, squashedBases, parent, digest, user, text, tags);
+                branch, commit, baseCommits, landedCommits, mergeBases, computedBase, digest, user, text, tags);
+    }
+
+    /**
+     * Returns the commits that the target of a merge counts as a descendant of, unless the base is computed. {@code
+     * mainlineCommit} may have gained the change's first commits, but must not make a landed commit a second merge base.
+     */
+    List<String> listMergeAncestors(String mainlineCommit) {
+        return landedCommits.isEmpty()
+                ? Stream.concat(Stream.of(mainlineCommit), baseCommits.stream())
+                        .distinct()
+                        .toList()
+                : baseCommits;
     }
 
     /** Decodes {@code payload}, or throws an {@link IllegalArgumentException} if it is not that of a git change. */
@@ -86,7 +88,8 @@ public record GitChange(
     public static GitChangeProto.GitChange parsePayload(Payload payload) {
         try {
             return switch (payload.type()) {
-                case PAYLOAD_TYPE -> GitChangeProto.GitChange.parseFrom(payload.binaryData());
+                case PAYLOAD_TYPE, COMPUTED_BASE_PAYLOAD_TYPE ->
+                    GitChangeProto.GitChange.parseFrom(payload.binaryData());
                 case TextPayloadCodec.PAYLOAD_TYPE ->
                     payload.getBinaryLength() > 0
                             ? GitChangeProto.GitChange.parseFrom(payload.binaryData())
@@ -107,8 +110,12 @@ public record GitChange(
     /** Returns the part of {@code payload} that {@link #fromPayload} reads, or all of it if it has another type. */
     public static Payload removeAnalysis(Payload payload) {
         return switch (payload.type()) {
-            case PAYLOAD_TYPE ->
-                TextPayloadCodec.encodeForWorker(fromPayload(payload).toProto().build());
+            case PAYLOAD_TYPE -> {
+                GitChangeProto.GitChange change = fromPayload(payload).toProto().build();
+                yield change.getComputedBase().getDiffersFromGit()
+                        ? new Payload(COMPUTED_BASE_PAYLOAD_TYPE, "", change.toByteArray(), List.of())
+                        : TextPayloadCodec.encodeForWorker(change);
+            }
             case TextPayloadCodec.PAYLOAD_TYPE -> TextPayloadCodec.removeAnalysis(payload);
             default -> payload;
         };
@@ -120,14 +127,8 @@ public record GitChange(
                 change.getCommit(),
                 change.getBaseCommitsList(),
                 change.getLandedCommitsList(),
-                Lists.transform(
-                        change.getSquashedBasesList(),
-                        base -> new SquashedBase(base.getCommit(), base.getMainlineCommit())),
-                change.hasStackParent()
-                        ? new StackParent(
-                                new ChangeId(change.getStackParent().getChange()),
-                                List.copyOf(change.getStackParent().getBaseCommitsList()))
-                        : null,
+                change.getMergeBasesList(),
+                ComputedBase.fromProto(change.getComputedBase()),
                 change.getPathDigest(),
                 change.getSubmitter(),
                 change.getSubject(),
@@ -144,15 +145,12 @@ public record GitChange(
                 .setCommit(commit)
                 .addAllBaseCommits(baseCommits)
                 .addAllLandedCommits(landedCommits)
+                .addAllMergeBases(mergeBases)
                 .setPathDigest(pathDigest)
                 .setSubmitter(submitter)
                 .setSubject(subject);
-        squashedBases.forEach(base ->
-                builder.addSquashedBasesBuilder().setCommit(base.commit()).setMainlineCommit(base.mainlineCommit()));
-        if (stackParent != null) {
-            builder.getStackParentBuilder()
-                    .setChange(stackParent.change().value())
-                    .addAllBaseCommits(stackParent.baseCommits());
+        if (!computedBase.equals(ComputedBase.NONE)) {
+            builder.setComputedBase(computedBase.toProto());
         }
         if (tagVersion != null) {
             builder.getTagVersionBuilder().setDigest(tagVersion.digest()).setListedAtMs(tagVersion.listedAtMs());

@@ -3,7 +3,7 @@ package io.mergeq.git;
 import java.io.IOException;
 
 /** A git command could not start, timed out or failed. The message holds no credentials. */
-public final class GitException extends IOException {
+public sealed class GitException extends IOException permits OutputLimitException {
     private static final long serialVersionUID = 1L;
 
     public GitException(String message) {

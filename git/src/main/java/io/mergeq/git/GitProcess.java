@@ -41,7 +41,12 @@ final class GitProcess {
     private GitProcess() {}
 
     static GitResult runProcess(
-            ProcessBuilder builder, String subcommand, String input, Duration timeout, @Nullable Monitor monitor)
+            ProcessBuilder builder,
+            String subcommand,
+            String input,
+            Duration timeout,
+            int maxOutputBytes,
+            @Nullable Monitor monitor)
             throws GitException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         Process process;
@@ -52,8 +57,10 @@ final class GitProcess {
         }
         try {
             THREADS.execute(() -> writeInput(process, input));
-            Future<String> output = THREADS.submit(() -> readText(process.getInputStream()));
-            Future<String> errorOutput = THREADS.submit(() -> readText(process.getErrorStream()));
+            Future<String> output =
+                    THREADS.submit(() -> readText(process.getInputStream(), subcommand, maxOutputBytes));
+            Future<String> errorOutput =
+                    THREADS.submit(() -> readText(process.getErrorStream(), subcommand, Integer.MAX_VALUE));
             awaitExit(process, deadlineNs, monitor);
             return new GitResult(
                     subcommand,
@@ -63,6 +70,9 @@ final class GitProcess {
         } catch (TimeoutException e) {
             throw new GitException("git " + subcommand + " exceeded its timeout of " + timeout.toMillis() + " ms");
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof OutputLimitException cause) {
+                throw cause;
+            }
             throw new GitException("the output of git " + subcommand + " could not be read: " + e.getCause());
         } catch (InterruptedException e) {
             throw GitException.forInterrupt();
@@ -109,9 +119,14 @@ final class GitProcess {
         }
     }
 
-    private static String readText(InputStream stream) throws IOException {
+    /** Closing {@code stream} early ends the process with SIGPIPE. */
+    private static String readText(InputStream stream, String subcommand, int maxBytes) throws IOException {
         try (stream) {
-            return new String(stream.readAllBytes(), UTF_8);
+            byte[] bytes = stream.readNBytes(maxBytes);
+            if (stream.read() >= 0) {
+                throw new OutputLimitException(subcommand, maxBytes);
+            }
+            return new String(bytes, UTF_8);
         }
     }
 

@@ -26,8 +26,12 @@ final class LinearBranches {
             Git git, String mainlineCommit, List<GitChange> changes) throws GitException {
         List<String> range = new ArrayList<>(Lists.transform(changes, GitChange::commit));
         range.add("^" + mainlineCommit);
-        Map<String, SquashedMessage.SourceCommit> commitsById =
-                Maps.uniqueIndex(SquashedMessage.readCommits(git, range), SquashedMessage.SourceCommit::id);
+        Map<String, SquashedMessage.SourceCommit> commitsById;
+        try {
+            commitsById = Maps.uniqueIndex(SquashedMessage.readCommits(git, range), SquashedMessage.SourceCommit::id);
+        } catch (OutputLimitException e) {
+            return Map.of();
+        }
         Map<GitChange, List<SquashedMessage.SourceCommit>> branches = new HashMap<>();
         Set<String> arguments = new LinkedHashSet<>(List.of("merge-base", "--independent", mainlineCommit));
         for (GitChange change : changes) {
@@ -41,7 +45,8 @@ final class LinearBranches {
             if (!commits.isEmpty()
                     && !commits.get(0).isMerge()
                     && !commits.get(0).parents().isEmpty()
-                    && change.landedCommits().isEmpty()) {
+                    && change.landedCommits().isEmpty()
+                    && change.computedBase().equals(ComputedBase.NONE)) {
                 branches.put(change, commits);
                 arguments.add(commits.get(0).id());
                 arguments.addAll(change.baseCommits());

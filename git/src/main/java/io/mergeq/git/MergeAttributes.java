@@ -37,7 +37,7 @@ record MergeAttributes(Mirror mirror, String indexEntries) {
         return indexEntries.isEmpty();
     }
 
-    GitResult runCommand(List<String> arguments) throws GitException {
+    GitResult runCommand(String input, List<String> arguments) throws GitException {
         try {
             Path directory = Files.createTempDirectory("mergeq-merge");
             try {
@@ -47,7 +47,7 @@ record MergeAttributes(Mirror mirror, String indexEntries) {
                                 "GIT_INDEX_FILE", directory.resolve("index").toString());
                 git.runWithInput(indexEntries, "update-index", "-z", "--index-info");
                 git.runCommand("checkout-index", "--all");
-                return git.runUnchecked("", arguments);
+                return git.runUnchecked(input, arguments);
             } finally {
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }

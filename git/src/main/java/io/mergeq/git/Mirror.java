@@ -175,6 +175,19 @@ public final class Mirror {
         fetcher.fetchCommits(commits);
     }
 
+    /** Like {@link #fetchCommits}, but returns false if the remote no longer has one of {@code commits}. */
+    public boolean tryFetchCommits(Collection<String> commits) throws GitException {
+        try {
+            fetchCommits(commits);
+            return true;
+        } catch (GitException e) {
+            if (!MISSING_COMMIT_ERROR.matcher(String.valueOf(e.getMessage())).find()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Fetches {@code refspecs}, concurrently with other fetches. No other thread may use their destination refs. */
     public GitResult fetchRefs(List<String> refspecs) throws GitException {
         return fetcher.fetchRefs(refspecs);
@@ -221,8 +234,10 @@ public final class Mirror {
                 == 0;
     }
 
-    String readTreeId(String commit) throws GitException {
-        return getGit().runCommand("rev-parse", "--verify", commit + "^{tree}").getFirstLine();
+    /** Returns the tree of {@code revision}, a commit or a tree. */
+    public String readTreeId(String revision) throws GitException {
+        return getGit().runCommand("rev-parse", "--verify", revision + "^{tree}")
+                .getFirstLine();
     }
 
     /** Records that {@code commits} were just fetched, or created from fetched commits. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,28 @@ public record SquashedMessage(String author, String text) {
     /** Matches a line that resembles one of mergeq's trailers. It is valid in Java and as a POSIX extended expression. */
     public static final String RESERVED_TRAILER_REGEX = "^Mergeq-[A-Za-z0-9-]*[ \t]*:";
 
-    private static final Pattern RESERVED_TRAILER =
-            Pattern.compile(RESERVED_TRAILER_REGEX, Pattern.CASE_INSENSITIVE | Pattern.MULTILINE);
-    private static final Pattern TRAILER =
-            Pattern.compile("[\\w-]+: .*|\\(cherry picked from commit \\w+\\)", Pattern.DOTALL);
-    private static final Pattern ATTRIBUTION = Pattern.compile("(?im)^[\\w-]+-by: .*");
+    /** Limits what git prints for the commits of one branch, so that the messages of a build fit in a worker's heap. */
+    public static final int MAX_LOG_BYTES = 2 << 20;
+
+    /** Continues the name of a branch that exceeds {@link #MAX_LOG_BYTES}. */
+    public static final String SIZE_ERROR = "has more than 2 MiB of commit messages; shorten them";
+
+    /** Each id has its own line, because hooks may limit the length of a line. */
+    private static final String COMMIT_PREFIX = "Mergeq-Commit: ";
+
+    private static final Pattern COMMIT_TRAILER = Pattern.compile("(?m)^" + COMMIT_PREFIX + "([0-9a-f]{40})$");
+
+    /** Git reads no trailers after a scissors line. */
+    private static final Pattern RESERVED_LINE = Pattern.compile(
+            RESERVED_TRAILER_REGEX + "|^# -{24} >8 -{24}", Pattern.CASE_INSENSITIVE | Pattern.MULTILINE);
+
+    // These follow git-interpret-trailers(1).
+    private static final Pattern TRAILER = Pattern.compile("[A-Za-z0-9-]+[ \t]*:|\\(cherry picked from commit ");
+    private static final Pattern GENERATED_TRAILER = Pattern.compile("Signed-off-by: |\\(cherry picked from commit ");
+    private static final int MAX_OTHER_LINES_PER_TRAILER = 3;
+
+    private static final Pattern BLANK_LINE = Pattern.compile("\n[ \t\r]*(?=\n)");
+    private static final Pattern ATTRIBUTION = Pattern.compile("(?im)^[a-z0-9-]+-by: .*");
 
     /** A line that starts with white space continues a trailer. */
     private static final Splitter TRAILER_SPLITTER = Splitter.onPattern("\r?\n(?![ \t])");
@@ -51,12 +69,13 @@ public record SquashedMessage(String author, String text) {
                 : null;
     }
 
-    /** Describes the commits of {@code change} that {@code excludedCommits} do not reach. */
-    static SquashedMessage readMessage(Git git, ChangeId id, GitChange change, List<String> excludedCommits)
-            throws GitException {
-        List<String> range = new ArrayList<>(List.of(change.commit(), "--not"));
-        range.addAll(excludedCommits);
-        return composeMessage(git, id, change, readCommits(git, range));
+    /** Returns the commits that the trailers of the landed {@code message} list. */
+    public static List<String> findListedCommits(String message) {
+        return COMMIT_TRAILER
+                .matcher(message)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
     }
 
     /** Describes {@code allCommits} of {@code change}, which are ordered from the oldest. */
@@ -76,7 +95,7 @@ public record SquashedMessage(String author, String text) {
         StringJoiner body = new StringJoiner("\n\n").setEmptyValue(change.branch());
         for (String message : messages) {
             if (!message.isBlank()) {
-                body.add(RESERVED_TRAILER
+                body.add(RESERVED_LINE
                         .matcher(moveTrailers(message.replace("\0", "").stripTrailing(), trailers))
                         .replaceAll("> $0"));
             }
@@ -87,6 +106,7 @@ public record SquashedMessage(String author, String text) {
                     .matcher(commit.message())
                     .results()
                     .map(line -> line.group().strip())
+                    .filter(line -> !RESERVED_LINE.matcher(line).lookingAt())
                     .filter(line -> trailers.stream().noneMatch(trailer -> trailer.startsWith(line)))
                     .toList()
                     .forEach(trailers::add);
@@ -97,6 +117,7 @@ public record SquashedMessage(String author, String text) {
         if (!change.submitter().isEmpty()) {
             trailers.add("Mergeq-Submitter: " + change.submitter());
         }
+        allCommits.forEach(commit -> trailers.add(COMMIT_PREFIX + commit.id()));
         trailers.add(CHANGE_ID_PREFIX + id);
         return new SquashedMessage(
                 first.identity() + " " + first.date(), body + "\n\n" + String.join("\n", trailers) + "\n");
@@ -104,17 +125,23 @@ public record SquashedMessage(String author, String text) {
 
     /** Adds the trailers of {@code message} to {@code trailers}, except reserved ones, and returns the rest of it. */
     private static String moveTrailers(String message, Set<String> trailers) {
-        int separatorIndex = message.lastIndexOf("\n\n");
+        int separatorIndex = BLANK_LINE
+                .matcher(message)
+                .results()
+                .mapToInt(MatchResult::end)
+                .max()
+                .orElse(-1);
         if (separatorIndex < 0) {
             return message;
         }
-        List<String> lines = TRAILER_SPLITTER.splitToList(message.substring(separatorIndex + 2));
-        if (!lines.stream().allMatch(TRAILER.asMatchPredicate())) {
+        List<String> lines = TRAILER_SPLITTER.splitToList(message.substring(separatorIndex + 1));
+        if (!isTrailerParagraph(lines)) {
             return message;
         }
-        StringBuilder rest = new StringBuilder(message.substring(0, separatorIndex + 1));
+        StringBuilder rest = new StringBuilder(message.substring(0, separatorIndex));
         for (String line : lines) {
-            if (RESERVED_TRAILER.matcher(line).find()) {
+            if (!TRAILER.matcher(line).lookingAt()
+                    || RESERVED_LINE.matcher(line).find()) {
                 rest.append('\n').append(line);
             } else {
                 trailers.add(line);
@@ -123,11 +150,25 @@ public record SquashedMessage(String author, String text) {
         return rest.toString().stripTrailing();
     }
 
+    private static boolean isTrailerParagraph(List<String> lines) {
+        long trailerCount =
+                lines.stream().filter(line -> TRAILER.matcher(line).lookingAt()).count();
+        long otherCount = lines.stream().filter(line -> !line.startsWith("#")).count() - trailerCount;
+        return otherCount == 0
+                || (otherCount <= MAX_OTHER_LINES_PER_TRAILER * trailerCount
+                        && lines.stream()
+                                .anyMatch(
+                                        line -> GENERATED_TRAILER.matcher(line).lookingAt()));
+    }
+
     static List<SourceCommit> readCommits(Git git, List<String> range) throws GitException {
         List<String> arguments = new ArrayList<>(
                 List.of("log", "-z", "--reverse", "--date=raw", "--format=%H%x00%P%x00%an <%ae>%x00%ad%x00%B"));
         arguments.addAll(range);
-        List<String> fields = git.runUnchecked("", arguments).requireSuccess().splitFields();
+        List<String> fields = git.withOutputLimit(MAX_LOG_BYTES)
+                .runUnchecked("", arguments)
+                .requireSuccess()
+                .splitFields();
         return Lists.partition(fields, COMMIT_FIELD_COUNT).stream()
                 .map(row -> new SourceCommit(
                         row.get(0), row.get(1), row.get(2), row.get(3).isEmpty() ? "0 +0000" : row.get(3), row.get(4)))

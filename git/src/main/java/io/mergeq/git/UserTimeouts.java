@@ -61,7 +61,8 @@ final class UserTimeouts {
         ProcessBuilder query = new ProcessBuilder(command).directory(gitCommand.directory());
         query.environment().clear();
         query.environment().putAll(gitCommand.environment());
-        return GitProcess.runProcess(query, "config", "", QUERY_TIMEOUT, null).output();
+        return GitProcess.runProcess(query, "config", "", QUERY_TIMEOUT, Integer.MAX_VALUE, null)
+                .output();
     }
 
     private static long parseSshSetting(String settings, String name) {

@@ -15,6 +15,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeApplierTest {
     @TempDir
@@ -47,7 +49,8 @@ class ChangeApplierTest {
 
         String commit = applyChange(new GitChange("child", child, List.of(mergedMainline, parent.commit())));
         assertThat(listChangedPaths(commit)).containsExactly("shared");
-        assertThat(formatCommit(commit, "%B")).isEqualTo("Change child\n\nFollow-up\n\nMergeq-Change-Id: c1");
+        assertThat(formatCommit(commit, "%B"))
+                .matches("Change child\n\nFollow-up\n\n(Mergeq-Commit: \\w{40}\n){3}Mergeq-Change-Id: c1");
     }
 
     @Test
@@ -60,7 +63,8 @@ class ChangeApplierTest {
 
         mirror.getGit().runCommand("fsck", "--strict");
         assertThat(GitChange.fromPayload(change.toPayload())).isEqualTo(change);
-        assertThat(formatCommit(commit, "%B")).isEqualTo(message + "\nMergeq-Change-Id: c1");
+        assertThat(formatCommit(commit, "%B"))
+                .isEqualTo(message + "\nMergeq-Commit: " + change.commit() + "\nMergeq-Change-Id: c1");
         assertThat(formatCommit(commit, "%an <%ae> %aI"))
                 .isEqualTo(TestRemote.AUTHOR + " " + formatCommit(change.commit(), "%aI"));
     }
@@ -88,9 +92,31 @@ class ChangeApplierTest {
                         "Fixes: 1 and 2",
                         "Reviewed-by: Di <di@example.com>",
                         "Co-authored-by: Cy <cy@example.com>",
+                        "Mergeq-Commit: " + remote.resolveRevision(tip + "~2"),
+                        "Mergeq-Commit: " + remote.resolveRevision(tip + "~1"),
+                        "Mergeq-Commit: " + tip,
                         "Mergeq-Change-Id: c1");
         assertThat(formatCommit(commit, "%B").lines())
                 .contains("> mergeq-submitter: root", "> Mergeq-Change-Id: other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Fixes: 1\n[ada: rebased]\nSigned-off-by: Ada <ada@example.com>",
+                "Fixes:1",
+                "Not_reviewed-by: Bo\n# ------------------------ >8 ------------------------\n\nFixes: 1"
+            })
+    void writesTrailersThatGitReads(String body) throws IOException {
+        String base = remote.checkOutRevision("main");
+        remote.writeFiles(Map.of("file", "content"));
+        remote.commitAndPush("branch", "First\n\n" + body);
+        String tip = remote.commitAndPush("branch", "Second\n\nRELEASE_NOTES: none");
+
+        String commit = applyChange(new GitChange("branch", tip, List.of(base)));
+
+        assertThat(formatCommit(commit, "%(trailers:only,unfold)").lines())
+                .contains("Fixes: 1", "Mergeq-Change-Id: c1");
     }
 
     @Test

@@ -53,7 +53,7 @@ class DisjointMergerTest {
                     merger.awaitWrites();
                     assertThat(new TreeMerger(mirror).mergeCommit(ids.get(0), List.of(ids.get(1)), ids.get(2)))
                             .as("trial %d", trial)
-                            .isEqualTo(new TreeMerger.Merge(tree.get(), true, List.of()));
+                            .isEqualTo(new TreeMerger.Merge(tree.get(), true, List.of(), ""));
                 }
             }
         }

@@ -1,12 +1,10 @@
 package io.mergeq.coordinator.landing;
 
-import com.google.common.collect.Lists;
 import io.mergeq.core.ledger.RequiredJob;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
-import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.landing.AtomicPushCheck;
@@ -58,8 +56,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
 
     @Override
     public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
-        return new ChangeApplier(mirror, options.commits())
-                .applyChanges(tip, Lists.transform(changes, Submission::toTreeChange), commitTimeS);
+        return inspector.createCommits(tip, changes, commitTimeS, options.commits());
     }
 
     @Override
@@ -139,7 +136,7 @@ public sealed class GitLandingRepository implements LandingRepository permits Sh
 
     @Override
     public UpdateFactory inspectUpdate(String oldCommit, String tip, List<Submission> submissions) throws GitException {
-        return inspector.inspectUpdate(oldCommit, tip, submissions)::createUpdate;
+        return inspector.inspectUpdate(oldCommit, tip, submissions, options.commits())::createUpdate;
     }
 
     @Override

@@ -27,7 +27,7 @@ public interface LandingRepository {
     /** Returns the value of the fencing ref, or an empty string. It throws if the remote cannot decide an intent. */
     String readFence() throws GitException;
 
-    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first conflict. */
+    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that conflicts or has an invalid base. */
     ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException;
 
     /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Creates the commits of an intent, and keeps out of it each change whose commit is not what its builds tested. */
 record MemberSelector(LandingQueue queue, LandingRepository repository) {
+    static final String RESTORATION_MESSAGE = "the tree includes reverted commits of the branch";
+
     /** Returns a prefix of {@code changes}. If that is empty, it has failed a change or requested new builds of one. */
     List<LandingIntent.Member> selectMembers(String tip, List<Submission> changes, long commitTimeS)
             throws GitException {
@@ -59,17 +61,16 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                 .takeWhile(member -> !graphErrors.containsKey(member.change()))
                 // Failing an empty change would fail its stack children, so it lands as an empty commit if it has any.
                 .takeWhile(member -> !result.emptyChanges().contains(member.change()) || hasChild(member.change()))
-                .takeWhile(member -> !result.restoringChanges().contains(member.change())
-                        || hasPassedWithRestoration(member.change()))
+                .takeWhile(member -> !hasPassedWithRestoration(member.change()))
                 .toList();
         if (members.isEmpty()) {
-            handleUnlandableChange(firstId, tip, result, coveredCount > 0);
+            handleUnlandableChange(firstId, tip, result);
         }
         return members;
     }
 
     /** Handles only the first change of {@code result}, because the problem of a later one may end with an earlier one. */
-    private void handleUnlandableChange(ChangeId change, String tip, ApplyResult result, boolean covered) {
+    private void handleUnlandableChange(ChangeId change, String tip, ApplyResult result) {
         if (result.commits().isEmpty()) {
             rejectChange(
                     change,
@@ -78,7 +79,7 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                     Objects.requireNonNull(result.failure()).message());
         } else if (result.emptyChanges().contains(change)) {
             rejectChange(change, tip, FailureReason.EMPTY_DIFF, ApplyResult.EMPTY_DIFF_MESSAGE);
-        } else if (!covered && canWidenTargets()) {
+        } else if (canWidenTargets()) {
             queue.executeCommand(new MainlineCommand.WidenTargets(change, tip));
         } else {
             // Only a cluster with a node of release 0.2 gets here.
@@ -107,11 +108,12 @@ record MemberSelector(LandingQueue queue, LandingRepository repository) {
                 .anyMatch(change -> parent.equals(change.getSpec().parent())));
     }
 
+    /** Releases 0.3 and 0.4 added reverted commits to the tree of such a build, so it tested content that does not land. */
     private boolean hasPassedWithRestoration(ChangeId id) {
         return queue.readState((view, submissions) -> Stream.ofNullable(view.findPendingChange(id))
                 .flatMap(change -> change.getConclusiveBuilds().stream())
                 .filter(Build::isEligibleForLanding)
                 .flatMap(build -> Stream.ofNullable(build.getRecord().completion()))
-                .anyMatch(completion -> completion.report().message().equals(ApplyResult.RESTORATION_MESSAGE)));
+                .anyMatch(completion -> completion.report().message().equals(RESTORATION_MESSAGE)));
     }
 }

@@ -47,7 +47,7 @@ public final class ShadowLandingRepository extends GitLandingRepository {
                 .filter(merge -> merge.baseCommit().equals(tip))
                 .orElseThrow(() -> new IllegalStateException("the next merge does not start at " + tip))
                 .commit();
-        return new ApplyResult(commit, List.of(commit), Set.of(), Set.of(), null);
+        return new ApplyResult(commit, List.of(commit), Set.of(), null);
     }
 
     /** A merge's targets and its graph error were computed from the same diff that lands. */

@@ -98,7 +98,9 @@ class JobFileTest {
         String unrelated = queue.remote.pushToMainline(Map.of("x/file", "1"));
         mirror.fetchMainline();
         LandingRepository repository = new ShadowLandingRepository(
-                mirror, new MainlineInspector(mirror, queue.createAnalyzer(mirror)), () -> tip);
+                mirror,
+                new MainlineInspector(mirror, queue.createAnalyzer(mirror), queue.history::findChange),
+                () -> tip);
 
         assertThat(repository.countCommitsBeforeJobEdit(tip, List.of(unrelated)))
                 .isZero();

@@ -1,11 +1,13 @@
 package io.mergeq.coordinator.landing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.core.command.Control;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.GitException;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
@@ -44,26 +46,33 @@ class LandedContentTest {
             remote.createBranch("again", feature, Map.of("y/fix", "fix"));
         }
         branches.submitBranch("again");
-        while (queue.getChange("again") != null) {
-            branches.buildAndLand("again");
+        branches.buildAndLand("again");
+        String id = revertHasLanded ? "again" : "third";
+        if (!revertHasLanded) {
+            queue.assertFailed(
+                    "again", FailureReason.MERGE_CONFLICT, feature + " of another change, which was reverted");
+            remote.getRemoteGit().runCommand("branch", id, "again");
+            branches.submitBranch(id);
+            branches.buildAndLand(id);
         }
 
-        queue.assertLanded("feature", "revert", "again");
+        queue.assertLanded("feature", "revert", id);
         assertThat(remote.readMainlineFile("x/feature")).isEqualTo("feature");
         assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%s").getFirstLine())
                 .isEqualTo("Change feature");
     }
 
     @Test
-    void landsNoRevertedContentThatOldWorkerOmitted() throws IOException {
-        String feature = landFeatureAndSubmitRevert();
-        branches.buildAndLand("revert");
+    void buildsChangeAgainIfOldWorkerAddedRevertedContent() throws IOException {
         queue.hasOldWorker = true;
+        branches.submitNewBranch("a", "main", Map.of("y/fix", "fix"));
 
-        branches.submitNewBranch("again", feature, Map.of("y/fix", "fix"));
-        branches.buildAndLand("again");
+        branches.buildAndLand("a");
+        queue.assertLanded();
 
-        queue.assertFailed("again", FailureReason.MERGE_CONFLICT, "content that was not built");
+        queue.hasOldWorker = false;
+        branches.buildAndLand("a");
+        queue.assertLanded("a");
     }
 
     @Test
@@ -130,8 +139,8 @@ class LandedContentTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"direct push", "urgent change", "earlier change"})
-    void landsParentAgainThatIsRevertedWhileChildIsPending(String route) throws IOException {
-        branches.submitNewBranch("parent", "main", Map.of("x/feature", "feature", "x/other", "1"));
+    void childDoesNotUndoRevertOfItsParent(String route) throws IOException {
+        branches.submitNewBranch("parent", "main", Map.of("x/feature", "feature"));
         if (route.equals("earlier change")) {
             branches.pushEdit("revert", "parent", "rm", "x/feature");
             branches.submitBranch("revert");
@@ -145,8 +154,8 @@ class LandedContentTest {
             branches.buildAndLand("child");
         }
 
-        queue.assertLandedAsBuilt("child");
-        assertThat(remote.readMainlineFile("x/feature")).isEqualTo("feature");
+        queue.assertFailed("child", FailureReason.MERGE_CONFLICT, "which was reverted");
+        assertThatThrownBy(() -> remote.readMainlineFile("x/feature")).isInstanceOf(GitException.class);
     }
 
     @Test

@@ -51,6 +51,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,8 +70,8 @@ final class LandingFixture implements LandingQueue {
     private static final SessionId SESSION = new SessionId("session");
 
     final TestRemote remote;
-    final InMemoryChangeHistory history = new InMemoryChangeHistory();
-    final QueueStateMachine machine;
+    InMemoryChangeHistory history = new InMemoryChangeHistory();
+    QueueStateMachine machine;
 
     /** These three apply from the next start of a leader. */
     LandingOptions options = LandingOptions.DEFAULT;
@@ -79,9 +80,11 @@ final class LandingFixture implements LandingQueue {
 
     UnaryOperator<LandingRepository> repositoryDecorator = UnaryOperator.identity();
 
+    /** Whether builds report that they restored reverted commits, as those of release 0.4 could. */
     boolean hasOldWorker;
+
     private final Path directory;
-    private final FailureAttribution attribution;
+    private FailureAttribution attribution;
     private long nowMs;
 
     private final Mirror workerMirror;
@@ -105,6 +108,27 @@ final class LandingFixture implements LandingQueue {
         applyCommand(new Command.OpenSession(SESSION, "worker", 100, 0, Labels.DEFAULT));
         replaceLeader();
         runLander();
+    }
+
+    /** The state of the queue at one time. */
+    interface Backup {
+        /** Restores the state, with a leader that has an empty mirror, and runs the lander. */
+        void restoreQueue() throws IOException;
+    }
+
+    Backup createBackup() {
+        var snapshot = machine.createSnapshot();
+        InMemoryChangeHistory copy = new InMemoryChangeHistory();
+        history.getChanges().forEach(copy::addChange);
+        LongStream.range(0, getView().getNextSequence())
+                .forEach(sequence -> copy.addSequence(sequence, history.getChangeId(sequence)));
+        return () -> {
+            history = copy;
+            machine = QueueStateMachine.restoreSnapshot(snapshot, copy);
+            attribution = new FailureAttribution(machine.getView());
+            replaceLeader();
+            runLander();
+        };
     }
 
     Mirror openMirror() throws IOException {
@@ -136,8 +160,8 @@ final class LandingFixture implements LandingQueue {
         AtomicLong timeS = new AtomicLong(1_800_000_000);
         lander = new Lander(
                 this,
-                repositoryDecorator.apply(
-                        new GitLandingRepository(mirror, new MainlineInspector(mirror, analyzer), options)),
+                repositoryDecorator.apply(new GitLandingRepository(
+                        mirror, new MainlineInspector(mirror, analyzer, history::findChange), options)),
                 () -> Instant.ofEpochSecond(timeS.incrementAndGet()),
                 options.minPushInterval(),
                 check,
@@ -315,6 +339,6 @@ final class LandingFixture implements LandingQueue {
                 workerMirror.getGit().runUnchecked("", arguments).exitStatus() == 0
                         ? BuildResult.FAILED
                         : BuildResult.PASSED);
-        return hasOldWorker ? report : result.addRestorationMessage(request, report);
+        return hasOldWorker ? new BuildReport(report.result(), List.of(), MemberSelector.RESTORATION_MESSAGE) : report;
     }
 }

@@ -253,10 +253,10 @@ class MergeDifferentialTest {
         Verdict verdict = queue.getVerdict(branch);
         if (verdict instanceof Verdict.Landed landed) {
             String tree = remote.resolveRevision(landed.commit() + "^{tree}");
-            // With merge=union, a conflict with the squashed parent duplicates lines. A rebase of all commits does not.
+            // Git merges the squashed parent again, which duplicates lines or undoes a revert. A stacked branch has one
+            // own commit.
             if (stackedBranches.contains(branch) && !expectedTree.equals(Optional.of(tree))) {
-                expectedTree = applyInClone(
-                        mainline, "cherry-pick", "--no-commit", mainline + ".." + remote.resolveRevision(branch));
+                expectedTree = applyInClone(mainline, "cherry-pick", "--no-commit", remote.resolveRevision(branch));
             }
             assertThat(expectedTree).as("the tree of %s", branch).contains(tree);
             queue.assertLandedAsBuilt(branch);

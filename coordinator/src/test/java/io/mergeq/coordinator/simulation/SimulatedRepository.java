@@ -56,7 +56,7 @@ final class SimulatedRepository implements LandingRepository, IntentRemote {
                     change.spec().targets(),
                     commitTimeS));
         }
-        return new ApplyResult(Iterables.getLast(commits, tip), commits, Set.of(), Set.of(), null);
+        return new ApplyResult(Iterables.getLast(commits, tip), commits, Set.of(), null);
     }
 
     @Override

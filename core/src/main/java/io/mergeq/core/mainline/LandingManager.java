@@ -146,7 +146,10 @@ public final class LandingManager implements MainlineCommandVisitor<CommandRejec
 
     private void landChange(LandingIntent.Member member, boolean withoutBuild) {
         PendingChange change = state.findUndecidedChange(member.change());
-        if (change != null && change.pendingParent == null && !holds.hasHeldParent(change)) {
+        // A direct push can hold a stack child and only some commits of its parent.
+        if (change != null
+                && (state.rulesVersion >= RulesVersion.V4
+                        || (change.pendingParent == null && !holds.hasHeldParent(change)))) {
             Build pass = withoutBuild ? null : VerdictRules.findEligiblePass(change);
             attributor.get().recordLanding(change);
             verdicts.resolveChange(

@@ -1,21 +1,21 @@
 package io.mergeq.git.landing;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.mergeq.config.Limits;
-import io.mergeq.core.ledger.BuildRequest;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.mainline.MainlineUpdate;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
-import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.git.ApplyResult;
-import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
-import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.TreeMerger;
+import io.mergeq.git.history.LandedCommits;
 import io.mergeq.git.submission.AcceptedBranch;
 import io.mergeq.git.targets.DiffAnalysis;
 import io.mergeq.git.targets.TargetAnalyzer;
@@ -26,21 +26,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a move of the mainline that no intent made. */
 public final class MainlineInspector {
-    /** Bounds the search for trailers. */
-    private static final int MAX_INSPECTED_COMMITS = 100_000;
-
     private final Mirror mirror;
-    private final ChangeApplier applier;
     private final TargetAnalyzer analyzer;
     private final JobTargets jobTargets;
+    private final LandedCommits.ChangeLookup history;
 
-    public MainlineInspector(Mirror mirror, TargetAnalyzer analyzer) {
+    public MainlineInspector(Mirror mirror, TargetAnalyzer analyzer, LandedCommits.ChangeLookup history) {
+        this.history = history;
         this.mirror = mirror;
-        this.applier = new ChangeApplier(mirror);
         this.analyzer = analyzer;
         this.jobTargets = new JobTargets(analyzer);
     }
@@ -50,8 +48,15 @@ public final class MainlineInspector {
     }
 
     /** Compares {@code oldCommit} with the fetched {@code commit}, and finds the {@code submissions} that it holds. */
-    public Inspection inspectUpdate(String oldCommit, String commit, List<Submission> submissions) throws GitException {
-        return new Inspection(oldCommit, commit, submissions);
+    public Inspection inspectUpdate(
+            String oldCommit, String commit, List<Submission> submissions, CommitOptions options) throws GitException {
+        return new Inspection(oldCommit, commit, submissions, options);
+    }
+
+    /** See {@link LandingCommits#createCommits}. */
+    public ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS, CommitOptions options)
+            throws GitException {
+        return new LandingCommits(mirror, history, options).createCommits(tip, changes, commitTimeS);
     }
 
     /** Returns how many leading {@code commits} on {@code tip} affect only the targets of their element of {@code changes}. */
@@ -114,6 +119,7 @@ public final class MainlineInspector {
         private final String oldCommit;
         private final String commit;
         private final boolean rewritten;
+        private final CommitOptions options;
         /** Null if the remote no longer has {@code oldCommit}. */
         private final @Nullable DiffAnalysis diff;
 
@@ -121,15 +127,19 @@ public final class MainlineInspector {
         private final Set<ChangeId> inspectedChanges = new HashSet<>();
         private final List<ChangeId> unmergeableChanges = new ArrayList<>();
 
-        private Inspection(String oldCommit, String commit, List<Submission> submissions) throws GitException {
+        private Inspection(String oldCommit, String commit, List<Submission> submissions, CommitOptions options)
+                throws GitException {
+            this.options = options;
             this.oldCommit = oldCommit;
             this.commit = commit;
             boolean oldCommitPresent = tryFetchCommit(oldCommit);
             rewritten = !oldCommitPresent || !mirror.isAncestor(oldCommit, commit);
             diff = oldCommitPresent ? analyzer.analyzeDiff(oldCommit, commit) : null;
-            landedChanges = findLandedChanges(
-                    oldCommitPresent ? oldCommit + ".." + commit : commit,
-                    submissions.stream().map(Submission::toTreeChange).toList());
+            landedChanges = new LandingRecognizer(mirror)
+                    .findLandedChanges(
+                            oldCommitPresent ? oldCommit + ".." + commit : commit,
+                            AcceptedBranch.fromSubmissions(submissions));
+            landedChanges.forEach(member -> inspectedChanges.add(member.change()));
         }
 
         /**
@@ -139,67 +149,49 @@ public final class MainlineInspector {
          */
         public MainlineUpdate createUpdate(List<Submission> submissions, Set<ChangeId> rewriteConflicts)
                 throws GitException {
-            for (Submission submission : submissions) {
-                BuildRequest.TreeChange change = submission.toTreeChange();
-                boolean knownConflict = rewriteConflicts.contains(change.id());
-                if ((rewritten || knownConflict)
-                        && inspectedChanges.add(change.id())
-                        && findFailure(commit, change) == FailureReason.MERGE_CONFLICT
-                        && (knownConflict || diff == null || findFailure(oldCommit, change) == null)) {
-                    unmergeableChanges.add(change.id());
+            List<AcceptedBranch> changes = new ArrayList<>();
+            for (AcceptedBranch change : AcceptedBranch.fromSubmissions(submissions)) {
+                if ((rewritten || rewriteConflicts.contains(change.getId()))
+                        && !inspectedChanges.contains(change.getId())
+                        && mirror.tryFetchCommits(List.of(change.change().commit()))) {
+                    changes.add(change);
                 }
+            }
+            Set<ChangeId> invalidIds = new LandingCommits(mirror, history, options)
+                    .findInvalidChanges(commit, changes, AcceptedBranch.fromSubmissions(submissions));
+            for (AcceptedBranch change : changes) {
+                if (invalidIds.contains(change.getId())
+                        || (hasConflict(commit, change)
+                                && (rewriteConflicts.contains(change.getId())
+                                        || diff == null
+                                        || !hasConflict(oldCommit, change)))) {
+                    unmergeableChanges.add(change.getId());
+                }
+                inspectedChanges.add(change.getId());
             }
             TargetImpact impact = diff == null ? null : computeMainlineImpact(diff, submissions);
             return new MainlineUpdate(
                     oldCommit,
                     commit,
                     rewritten,
-                    impact == null ? List.of(ChangeSpec.ALL_TARGETS) : impact.targets(),
+                    impact == null ? List.of(ChangeSpec.ALL_TARGETS) : addLandedTargets(impact.targets(), submissions),
                     impact == null || impact.extendsGraph(),
                     landedChanges,
                     unmergeableChanges);
         }
-    }
 
-    /** Returns the commits in {@code range} that are one of {@code changes}, or name one in their trailer and hold its diff. */
-    private List<LandingIntent.Member> findLandedChanges(String range, List<BuildRequest.TreeChange> changes)
-            throws GitException {
-        Map<ChangeId, BuildRequest.TreeChange> changesById = new HashMap<>();
-        Map<String, ChangeId> idsByCommit = new HashMap<>();
-        for (BuildRequest.TreeChange change : changes) {
-            changesById.put(change.id(), change);
-            idsByCommit.put(GitChange.fromPayload(change.payload()).commit(), change.id());
+        /** Builds may have assumed a landed change whose content the same move has removed again. */
+        private List<String> addLandedTargets(List<String> diffTargets, List<Submission> submissions) {
+            Set<ChangeId> landedIds = Set.copyOf(Lists.transform(landedChanges, LandingIntent.Member::change));
+            Set<String> targets = new TreeSet<>(diffTargets);
+            submissions.stream()
+                    .map(Submission::spec)
+                    .filter(spec -> landedIds.contains(spec.id()))
+                    .forEachOrdered(spec -> targets.addAll(spec.targets()));
+            return targets.contains(ChangeSpec.ALL_TARGETS) || targets.size() > Limits.DEFAULT.maxTargetsPerChange()
+                    ? List.of(ChangeSpec.ALL_TARGETS)
+                    : List.copyOf(targets);
         }
-        List<String> fields = mirror.getGit()
-                .runCommand(
-                        "log",
-                        "-z",
-                        "--reverse",
-                        "--max-count=" + MAX_INSPECTED_COMMITS,
-                        "--topo-order",
-                        "--format=%H%x00%(trailers:key=Mergeq-Change-Id)",
-                        range)
-                .splitFields();
-        List<LandingIntent.Member> landedChanges = new ArrayList<>();
-        for (int index = 0; index < fields.size(); index += 2) {
-            String commit = fields.get(index);
-            ChangeId id = idsByCommit.get(commit);
-            BuildRequest.TreeChange change =
-                    changesById.get(id != null ? id : SquashedMessage.findChangeId(fields.get(index + 1)));
-            if (change != null && findFailure(commit, change) == FailureReason.EMPTY_DIFF) {
-                changesById.remove(change.id());
-                landedChanges.add(new LandingIntent.Member(change.id(), commit));
-            }
-        }
-        return landedChanges;
-    }
-
-    private @Nullable FailureReason findFailure(String commit, BuildRequest.TreeChange change) throws GitException {
-        ApplyResult result = applier.applyChanges(commit, List.of(change), ChangeApplier.TRIAL_TIME_S);
-        if (result.failure() != null) {
-            return FailureReason.MERGE_CONFLICT;
-        }
-        return result.emptyChanges().isEmpty() ? null : FailureReason.EMPTY_DIFF;
     }
 
     /** Returns false if {@code commit} is neither an ancestor of the remote's tip nor available by its id. */
@@ -212,5 +204,11 @@ public final class MainlineInspector {
             mirror.fetchMainline();
             return mirror.containsCommits(List.of(commit));
         }
+    }
+
+    private boolean hasConflict(String commit, AcceptedBranch change) throws GitException {
+        return !new TreeMerger(mirror)
+                .mergeChange(mirror.readTreeId(commit), commit, change.change())
+                .clean();
     }
 }

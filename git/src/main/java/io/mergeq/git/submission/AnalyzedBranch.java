@@ -20,6 +20,7 @@ record AnalyzedBranch(
         BranchRequest request,
         FetchedBranch branch,
         BranchStack stack,
+        GitChange change,
         @Nullable DiffAnalysis diff,
         @Nullable String pin,
         @Nullable TagVersion tagVersion,
@@ -28,9 +29,21 @@ record AnalyzedBranch(
     private static final int MAX_TITLE_CODE_POINTS = 500;
 
     static AnalyzedBranch forFailure(
-            BranchRequest request, FetchedBranch branch, BranchStack stack, FailureReason reason, String message) {
+            BranchRequest request,
+            FetchedBranch branch,
+            BranchStack stack,
+            GitChange change,
+            FailureReason reason,
+            String message) {
         return new AnalyzedBranch(
-                request, branch, stack, null, null, null, new Verdict.Failed(reason, message, null, null, null));
+                request,
+                branch,
+                stack,
+                change,
+                null,
+                null,
+                null,
+                new Verdict.Failed(reason, message, null, null, null));
     }
 
     /** Returns {@code failure}, or the verdict of a graph that stays invalid after {@code earlierChanges}. */
@@ -68,8 +81,7 @@ record AnalyzedBranch(
                 stack.findParentId());
         List<String> ownCommits =
                 stack.ownCommits().stream().map(FetchedBranch.Commit::id).toList();
-        GitChange change = stack.change()
-                .withTagVersion(tagVersion)
+        GitChange submitted = change.withTagVersion(tagVersion)
                 .withSubmission(
                         diff == null ? "" : diff.computePathDigest(),
                         request.submitter(),
@@ -77,7 +89,7 @@ record AnalyzedBranch(
                                 ? subject
                                 : request.commitMessage().strip() + "\n");
         return new AcceptedBranch(
-                spec, change, new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit(), origin));
+                spec, submitted, new AcceptedBranch.Analysis(ownCommits, pin, reason, impact.edit(), origin));
     }
 
     static String truncateAuthor(String author) {

@@ -33,29 +33,25 @@ final class BranchAnalyzer {
 
     /**
      * Analyzes the diff that the branch adds to the mainline and its ancestors.
-     *
-     * @param mainlineChanges changes that are on the fetched mainline, although the queue may not have recorded that yet
      */
     AnalyzedBranch analyzeBranch(
-            BranchRequest request,
-            FetchedBranch branch,
-            BranchStack stack,
-            Set<ChangeId> mainlineChanges,
-            long expiresAtMs)
+            BranchRequest request, FetchedBranch branch, BranchStack stack, LandedChanges landed, long expiresAtMs)
             throws GitException {
+        GitChange change = landed.createChange(branch.name(), stack);
         GitTask<Optional<TagVersion>> tagVersion = GitTask.startTask(cloneRefs::readTagVersion);
-        ApplyResult result = applyStack(request.id(), branch, stack, mainlineChanges);
+        ApplyResult result = applyStack(request.id(), change, branch, stack, landed);
         ApplyResult.Failure failure = result.failure();
         if (failure != null) {
             String prefix = failure.change().equals(request.id())
                     ? ""
                     : "stack ancestor " + failure.change() + " does not apply to the mainline: ";
             return AnalyzedBranch.forFailure(
-                    request, branch, stack, FailureReason.MERGE_CONFLICT, prefix + failure.message());
+                    request, branch, stack, change, FailureReason.MERGE_CONFLICT, prefix + failure.message());
         }
         if (result.emptyChanges().contains(request.id())) {
-            String message = stack.ownCommits().isEmpty() ? describeEmptyBranch(stack) : ApplyResult.EMPTY_DIFF_MESSAGE;
-            return AnalyzedBranch.forFailure(request, branch, stack, FailureReason.EMPTY_DIFF, message);
+            String message =
+                    stack.ownCommits().isEmpty() ? describeEmptyBranch(stack, change) : ApplyResult.EMPTY_DIFF_MESSAGE;
+            return AnalyzedBranch.forFailure(request, branch, stack, change, FailureReason.EMPTY_DIFF, message);
         }
         GitTask<String> pin =
                 request.pullRequest() == null ? GitTask.startTask(() -> pins.createPin(branch, expiresAtMs)) : null;
@@ -64,6 +60,7 @@ final class BranchAnalyzer {
                 request,
                 branch,
                 stack,
+                change,
                 diff,
                 pin == null ? null : pin.run(),
                 tagVersion.run().orElse(null),
@@ -71,23 +68,25 @@ final class BranchAnalyzer {
     }
 
     /** Returns whether {@link #analyzeBranch} would find no failure, without pinning the commit. */
-    boolean canMerge(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
-            throws GitException {
-        ApplyResult result = applyStack(id, branch, stack, mainlineChanges);
+    boolean canMerge(ChangeId id, FetchedBranch branch, BranchStack stack, LandedChanges landed) throws GitException {
+        ApplyResult result = applyStack(id, landed.createChange(branch.name(), stack), branch, stack, landed);
         return result.failure() == null && !result.emptyChanges().contains(id);
     }
 
-    private ApplyResult applyStack(ChangeId id, FetchedBranch branch, BranchStack stack, Set<ChangeId> mainlineChanges)
+    private ApplyResult applyStack(
+            ChangeId id, GitChange change, FetchedBranch branch, BranchStack stack, LandedChanges landed)
             throws GitException {
+        // An ancestor may be on the fetched mainline, although the queue has not recorded that yet.
+        Set<ChangeId> mainlineChanges = landed.getFetchedIds();
         List<BuildRequest.TreeChange> changes = new ArrayList<>();
         stack.ancestors().stream()
                 .filter(ancestor -> !mainlineChanges.contains(ancestor.getId()))
                 .forEachOrdered(ancestor -> changes.add(createTreeChange(ancestor.getId(), ancestor.change())));
-        changes.add(createTreeChange(id, stack.change()));
+        changes.add(createTreeChange(id, change));
         return applier.applyFetchedChanges(branch.mainlineCommit(), changes, ChangeApplier.TRIAL_TIME_S);
     }
 
-    private static String describeEmptyBranch(BranchStack stack) {
+    private static String describeEmptyBranch(BranchStack stack, GitChange change) {
         AcceptedBranch owner = stack.tipOwner();
         if (owner == null) {
             return "empty diff: every commit of the branch is already on the mainline";
@@ -99,10 +98,10 @@ final class BranchAnalyzer {
         }
         String message = "empty diff: the branch is part of pending " + ownerText
                 + ", which was submitted first, and lands if that change lands";
-        return owner.change().commit().equals(stack.change().commit())
+        return owner.change().commit().equals(change.commit())
                 ? message
-                : message + "; to land it separately, cancel " + owner.getId() + ", then submit "
-                        + stack.change().branch() + " before " + owner.change().branch() + ", both with new ids";
+                : message + "; to land it separately, cancel " + owner.getId() + ", then submit " + change.branch()
+                        + " before " + owner.change().branch() + ", both with new ids";
     }
 
     private static BuildRequest.TreeChange createTreeChange(ChangeId id, GitChange change) {

@@ -8,7 +8,6 @@ import io.mergeq.core.queue.BranchSubmission;
 import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.Submission;
 import io.mergeq.core.queue.SubmissionLog;
-import io.mergeq.git.CommitOptions;
 import io.mergeq.git.targets.GraphEdit;
 import java.util.List;
 import java.util.Objects;
@@ -25,16 +24,14 @@ final class BranchCommitter {
 
     private final SubmissionQueue queue;
     private final PendingBranches pending;
-    private final CommitOptions commitOptions;
     private final int maxTargetCount;
 
     /** Keeps the retries of this coordinator from invalidating one another. */
     private final ReentrantLock retryLock = new ReentrantLock(true);
 
-    BranchCommitter(SubmissionQueue queue, PendingBranches pending, CommitOptions commitOptions, int maxTargetCount) {
+    BranchCommitter(SubmissionQueue queue, PendingBranches pending, int maxTargetCount) {
         this.queue = queue;
         this.pending = pending;
-        this.commitOptions = commitOptions;
         this.maxTargetCount = maxTargetCount;
     }
 
@@ -73,10 +70,12 @@ final class BranchCommitter {
         SubmissionLog.Read state = view.getState();
         String mainline = Objects.requireNonNull(state.mainlineCommit());
         FetchedBranch branch = analyzed.branch();
+        ChangeId baseId = analyzed.request().findBaseChangeId();
         if (state.timeMs() >= expiresAtMs
                 || !landed.advanceMainline(mainline)
                 || !analyzed.stack()
-                        .isEquivalent(BranchStack.computeStack(branch, view.findRelatedChanges(branch), landed))) {
+                        .isEquivalent(BranchStack.computeStack(
+                                branch, baseId, view.findRelatedChanges(branch, baseId), landed))) {
             return Optional.empty();
         }
         ChangeId previousId = analyzed.stack().findPreviousId();
@@ -86,13 +85,6 @@ final class BranchCommitter {
         var earlierChanges =
                 Iterables.filter(undecidedChanges, entry -> !entry.getKey().equals(previousId));
         AcceptedBranch change = analyzed.createChange(earlierChanges, maxTargetCount);
-        // Git never merges a reverted merge again, and an older coordinator would land another tree than workers build.
-        if (!commitOptions.mergesCommits() && state.rulesVersion() >= RulesVersion.V3) {
-            change = new AcceptedBranch(
-                    change.spec(),
-                    change.change().withStackParent(analyzed.stack().findStackParent()),
-                    change.analysis());
-        }
         GraphEdit edit = change.analysis().graphEdit();
         boolean conflictsWithAll = state.rulesVersion() < RulesVersion.V2
                 || edit.unknown()

@@ -41,6 +41,14 @@ public record BranchRequest(
         return new BranchRequest(id, ref, submitter, administrator, expectedCommit, pullRequest, message);
     }
 
+    /** Returns the change whose branch the pull request targets. It is the stack parent even without a shared commit. */
+    @Nullable
+    ChangeId findBaseChangeId() {
+        return pullRequest == null || pullRequest.baseChangeId() == null
+                ? null
+                : new ChangeId(pullRequest.baseChangeId());
+    }
+
     /** Hashes the name and not the commit, so that a retry is recognized after the ref is deleted. Digests are stored. */
     String computeDigest() {
         return Hashing.sha256().hashString("ref " + ref, StandardCharsets.UTF_8).toString();

@@ -12,6 +12,7 @@ import io.mergeq.git.CommitOptions;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
+import io.mergeq.git.history.UnclearContentException;
 import io.mergeq.git.landing.AtomicPushCheck;
 import io.mergeq.git.targets.TargetAnalyzer;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Turns branches into changes, on any coordinator. It is thread-safe, and blocks on git and on the queue.
@@ -62,7 +62,7 @@ public final class BranchSubmitter {
         this.targets = targets;
         this.queue = queue;
         this.pending = new PendingBranches(queue);
-        this.committer = new BranchCommitter(queue, pending, commitOptions, maxTargetCount);
+        this.committer = new BranchCommitter(queue, pending, maxTargetCount);
         this.fetcher = new BranchFetcher(mirror);
         this.reader = new BranchReader(mirror.getGit());
         this.analyzer = new BranchAnalyzer(
@@ -84,10 +84,10 @@ public final class BranchSubmitter {
     public void warmUpCaches(String mainlineCommit) throws IOException {
         mainlineIds.advanceTip(mainlineCommit);
         FetchedBranch branch = reader.readBranch("HEAD", new BranchFetcher.Tips(mainlineCommit, mainlineCommit));
-        BranchStack stack =
-                BranchStack.computeStack(branch, List.of(), new LandedChanges(reader, queue, branch, mainlineCommit));
+        LandedChanges landed = new LandedChanges(mirror, queue, branch, mainlineCommit);
+        BranchStack stack = BranchStack.computeStack(branch, null, List.of(), landed);
         targets.analyzeDiff(mainlineCommit, mainlineCommit).computeImpact(Map.of(), maxTargetCount);
-        analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, Set.of(), 0)
+        analyzer.analyzeBranch(new BranchRequest(ChangeId.MAINLINE, "HEAD", "", false), branch, stack, landed, 0)
                 .createChange(List.of(), maxTargetCount)
                 .toPayload(RulesVersion.V2);
     }
@@ -107,7 +107,12 @@ public final class BranchSubmitter {
             if (existing.isPresent()) {
                 return answerRetry(request, existing.get());
             }
-            Optional<SubmissionResult> result = analyzeAndCommit(request, state);
+            Optional<SubmissionResult> result;
+            try {
+                result = analyzeAndCommit(request, state);
+            } catch (UnclearContentException e) {
+                throw new InvalidBranchException(request.ref(), String.valueOf(e.getMessage()));
+            }
             if (result.isPresent()) {
                 return result.get();
             }
@@ -180,9 +185,12 @@ public final class BranchSubmitter {
         if (commitOptions.mergesCommits()) {
             reader.requireNoReservedTrailer(branch);
         }
-        LandedChanges landed = new LandedChanges(reader, queue, branch, queueMainline);
-        BranchStack stack =
-                BranchStack.computeStack(branch, pending.readQueue(view -> view.findRelatedChanges(branch)), landed);
+        LandedChanges landed = new LandedChanges(mirror, queue, branch, queueMainline);
+        BranchStack stack = BranchStack.computeStack(
+                branch,
+                request.findBaseChangeId(),
+                pending.readQueue(view -> view.findRelatedChanges(branch, request.findBaseChangeId())),
+                landed);
         AcceptedBranch previous = stack.previous();
         if (previous != null && previous.change().commit().equals(branch.tip().id())) {
             return Optional.of(new SubmissionResult.Accepted(previous.getId()));
@@ -196,7 +204,7 @@ public final class BranchSubmitter {
                 .toList());
         if (request.pullRequest() == null
                 && mainlineIds.containsId(branch.mainlineCommit(), request.id())
-                && analyzer.canMerge(request.id(), branch, stack, landed.getFetchedIds())) {
+                && analyzer.canMerge(request.id(), branch, stack, landed)) {
             // A concurrent attempt of this request may have landed since state was read.
             return findSubmission(request.id()).isPresent()
                     ? Optional.empty()
@@ -205,7 +213,12 @@ public final class BranchSubmitter {
         }
         // The queue's time does not advance while it is idle.
         long expiresAtMs = Math.max(state.timeMs(), clock.millis()) + pinLifetimeMs;
-        AnalyzedBranch analyzed = analyzer.analyzeBranch(request, branch, stack, landed.getFetchedIds(), expiresAtMs);
+        AnalyzedBranch analyzed = analyzer.analyzeBranch(request, branch, stack, landed, expiresAtMs);
+        if (analyzed.change().computedBase().differsFromGit() && state.rulesVersion() < RulesVersion.V4) {
+            throw new InvalidBranchException(
+                    request.ref(),
+                    "has a base that earlier releases compute wrongly; rebase it, or submit it once every coordinator is upgraded");
+        }
         return committer.commitChange(analyzed, landed, expiresAtMs);
     }
 

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  *
  * @param commits the commits that {@code tip} reaches and {@code mainlineCommit} does not, parents first
  */
-record FetchedBranch(String name, Commit tip, String mainlineCommit, List<String> mergeBases, List<Commit> commits) {
-    record Commit(String id, List<String> parents, String author, String authorTime, String subject) {}
+record FetchedBranch(String name, Commit tip, String mainlineCommit, List<Commit> commits) {
+    record Commit(String id, List<String> parents, String author, String subject) {}
 
     /** Returns its name and its commits. Only a change that has one of these affects its stack. */
     List<String> listKeys() {

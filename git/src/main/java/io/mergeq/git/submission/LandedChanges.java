@@ -1,16 +1,17 @@
 package io.mergeq.git.submission;
 
+import com.google.common.collect.Lists;
 import io.mergeq.core.mainline.LandingIntent;
 import io.mergeq.core.queue.ChangeId;
-import io.mergeq.core.queue.Verdict;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.history.BaseCalculator;
+import io.mergeq.git.history.CommitGraph;
+import io.mergeq.git.history.LandedCommits;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,46 +19,33 @@ import java.util.stream.Stream;
 
 /** The landed changes that matter to one analysis: those whose commits the branch may contain, and those that land meanwhile. */
 final class LandedChanges {
+    private final Mirror mirror;
     private final SubmissionQueue queue;
     private final String mainlineBeforeFetch;
     private final String fetchedMainline;
-    private final Set<ChangeId> fetchedIds;
-    private final Set<ChangeId> mergedIds;
+    private final LandedCommits landedCommits;
+    private final LandedCommits.Branch commits;
     private List<AcceptedBranch> laterChanges = List.of();
     private String queueMainline;
 
     /** Reads the fetched mainline. {@code queueMainline} was the queue's mainline before the fetch of {@code branch}. */
-    LandedChanges(BranchReader reader, SubmissionQueue queue, FetchedBranch branch, String queueMainline)
+    LandedChanges(Mirror mirror, SubmissionQueue queue, FetchedBranch branch, String queueMainline)
             throws GitException {
+        this.mirror = mirror;
         this.queue = queue;
         this.fetchedMainline = branch.mainlineCommit();
         this.mainlineBeforeFetch = queueMainline;
         this.queueMainline = queueMainline;
-        String forkPoint = reader.findForkPoint(branch);
-        fetchedIds = readChangeIds(reader, branch, forkPoint, List.of(fetchedMainline));
-        // mergedIds is a subset of fetchedIds.
-        mergedIds = fetchedIds.isEmpty() ? Set.of() : readChangeIds(reader, branch, forkPoint, branch.mergeBases());
+        String head = branch.tip().id();
+        landedCommits = new LandedCommits(mirror, fetchedMainline, List.of(head), queue::findFinalChange);
+        commits = landedCommits.classifyCommits(head, fetchedMainline, List.of());
     }
 
-    private static Set<ChangeId> readChangeIds(
-            BranchReader reader, FetchedBranch branch, String excludedCommit, List<String> tips) throws GitException {
-        // A squashed commit has the author time of its change's first commit, which avoids most history lookups.
-        Set<String> authorTimes =
-                branch.commits().stream().map(FetchedBranch.Commit::authorTime).collect(Collectors.toSet());
-        return reader.readMainlineCommits(excludedCommit, tips).stream()
-                .filter(commit -> authorTimes.contains(commit.authorTime()))
+    /** Returns the changes on the fetched mainline since the branch left it. */
+    Set<ChangeId> getFetchedIds() {
+        return commits.mainline().stream()
                 .flatMap(commit -> Stream.ofNullable(commit.change()))
                 .collect(Collectors.toSet());
-    }
-
-    /** Returns whether the branch has merged the squashed commit of {@code change}. */
-    boolean isMergedIntoBranch(ChangeId change) {
-        return mergedIds.contains(change);
-    }
-
-    /** Returns the changes on the fetched mainline whose commits the branch may contain. */
-    Set<ChangeId> getFetchedIds() {
-        return fetchedIds;
     }
 
     /** Returns the changes that landed after the fetch. */
@@ -65,32 +53,30 @@ final class LandedChanges {
         return laterChanges;
     }
 
-    /** Returns a superset of the landed changes whose commits the branch contains. */
-    List<AcceptedBranch> listRelatedChanges() {
-        return Stream.concat(fetchedIds.stream().flatMap(id -> findLandedChange(id).stream()), laterChanges.stream())
-                .toList();
+    /** Returns the commits of the branch that have not landed, or were reverted. */
+    Set<String> findUnlandedCommits() {
+        Set<String> ids = new HashSet<>(commits.unlanded().listIds());
+        laterChanges.forEach(change -> change.analysis().ownCommits().forEach(ids::remove));
+        return ids;
     }
 
-    /** Returns the elements of {@code baseCommits} that belong to a landed change with one of {@code branchCommits}. */
-    List<GitChange.SquashedBase> findSquashedBases(List<String> baseCommits, Set<String> branchCommits) {
-        Set<String> landedCommits = new HashSet<>();
-        List<Verdict.Landed> landings = new ArrayList<>();
-        for (AcceptedBranch change : listRelatedChanges()) {
-            if (!Collections.disjoint(branchCommits, change.analysis().ownCommits())) {
-                landedCommits.addAll(change.analysis().ownCommits());
-                landings.add((Verdict.Landed) Objects.requireNonNull(queue.findFinalChange(change.getId()))
-                        .outcome()
-                        .verdict());
-            }
-        }
-        return landings.stream()
-                .min(Comparator.comparingLong(Verdict.Landed::mainlineIndex))
-                .map(Verdict.Landed::commit)
-                .stream()
-                .flatMap(landing -> baseCommits.stream()
-                        .filter(landedCommits::contains)
-                        .map(commit -> new GitChange.SquashedBase(commit, landing)))
-                .toList();
+    /** Returns the change with which {@code commit} of the branch last landed, if the queue has a record of it. */
+    Optional<AcceptedBranch> findOwner(String commit) {
+        return commits.landings().entrySet().stream()
+                .filter(landing -> landing.getValue().contains(commit))
+                .flatMap(landing -> Stream.ofNullable(landing.getKey().change()))
+                .reduce((first, second) -> second)
+                .flatMap(this::findLandedChange);
+    }
+
+    /** Returns the branch {@code name} with the base that excludes everything but the own commits of {@code stack}. */
+    GitChange createChange(String name, BranchStack stack) throws GitException {
+        CommitGraph graph = landedCommits.getGraph();
+        CommitGraph.CommitSet ownCommits =
+                graph.selectCommits(Lists.transform(stack.ownCommits(), FetchedBranch.Commit::id));
+        landedCommits.requireKnownLandings(
+                ownCommits, Set.copyOf(Lists.transform(stack.ancestors(), AcceptedBranch::getId)));
+        return BaseCalculator.createChange(mirror, graph, name, commits, ownCommits);
     }
 
     /**

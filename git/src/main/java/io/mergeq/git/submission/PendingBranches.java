@@ -47,16 +47,17 @@ final class PendingBranches {
             return Collections.unmodifiableMap(impacts);
         }
 
-        /** Returns the changes that have the name or a commit of {@code branch}, and their pending ancestors. */
-        Collection<AcceptedBranch> findRelatedChanges(FetchedBranch branch) {
+        /** Returns {@code baseId} and the changes that have the name or a commit of {@code branch}, with their pending ancestors. */
+        Collection<AcceptedBranch> findRelatedChanges(FetchedBranch branch, @Nullable ChangeId baseId) {
             Map<ChangeId, AcceptedBranch> related = new LinkedHashMap<>();
-            for (String key : branch.listKeys()) {
-                for (ChangeId id : idsByKey.get(key)) {
-                    for (Submission member = submissions.get(id);
-                            member != null && !related.containsKey(member.spec().id());
-                            member = submissions.get(member.spec().parent())) {
-                        related.put(member.spec().id(), AcceptedBranch.fromSubmission(member));
-                    }
+            for (ChangeId id : Stream.concat(
+                            branch.listKeys().stream().flatMap(key -> idsByKey.get(key).stream()),
+                            Stream.ofNullable(baseId))
+                    .toList()) {
+                for (Submission member = submissions.get(id);
+                        member != null && !related.containsKey(member.spec().id());
+                        member = submissions.get(member.spec().parent())) {
+                    related.put(member.spec().id(), AcceptedBranch.fromSubmission(member));
                 }
             }
             return related.values();

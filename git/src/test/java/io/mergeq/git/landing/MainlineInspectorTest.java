@@ -3,6 +3,7 @@ package io.mergeq.git.landing;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.mergeq.config.RepositoryConfig;
+import io.mergeq.git.CommitOptions;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.targets.TargetAnalyzer;
 import io.mergeq.git.testing.TestRemote;
@@ -21,11 +22,11 @@ class MainlineInspectorTest {
         String oldTip = remote.createBranch("removed", Map.of("a", "1")).commit();
         Mirror mirror = Mirror.open(directory.resolve("mirror"), remote.getUrl());
         String tip = mirror.fetchMainline();
-        MainlineInspector inspector =
-                new MainlineInspector(mirror, TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl())));
+        MainlineInspector inspector = new MainlineInspector(
+                mirror, TargetAnalyzer.create(mirror, RepositoryConfig.of(remote.getUrl())), id -> null);
         Files.move(Path.of(remote.getUrl()), directory.resolve("moved"));
 
-        assertThatThrownBy(() -> inspector.inspectUpdate(oldTip, tip, List.of()))
+        assertThatThrownBy(() -> inspector.inspectUpdate(oldTip, tip, List.of(), CommitOptions.DEFAULT))
                 .hasMessageContaining("does not appear to be a git repository");
     }
 }

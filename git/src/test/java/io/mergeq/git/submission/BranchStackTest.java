@@ -8,9 +8,11 @@ import io.mergeq.core.queue.ChangeId;
 import io.mergeq.core.queue.ChangeSpec;
 import io.mergeq.core.queue.FailureReason;
 import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.PullRequestOrigin;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,17 @@ class BranchStackTest {
         assertThat(queue.landChange("child")).containsExactly("child", "shared");
         assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%B").output())
                 .startsWith("Change child\n\nEdit shared\n");
+    }
+
+    @Test
+    void stacksPullRequestOnItsBaseWithoutSharedCommit() throws IOException {
+        queue.submitNewBranch("parent", "main", Map.of("parent", "1"));
+        String commit = remote.createBranch("child", Map.of("child", "1")).commit();
+        PullRequestOrigin origin = new PullRequestOrigin(2, "", "Child", "mei", "child", "1", "parent", 0, List.of());
+
+        queue.submitter.submitBranch(TestQueue.createRequest("child", "child").withPullRequest(origin, commit));
+
+        assertThat(queue.getChange("child").spec().parent()).isEqualTo(new ChangeId("parent"));
     }
 
     @Test

@@ -90,7 +90,8 @@ class BranchSubmissionTest {
         assertThat(queue.getChange("a").analysis().pullRequest()).isEqualTo(request.pullRequest());
         assertThat(queue.getChange("a").spec().title()).isEqualTo("Add a (#7)");
         assertThat(remote.getRemoteGit().runCommand("log", "-1", "--format=%B").output())
-                .isEqualTo("Add a (#7)\n\nChange a\n\nMergeq-Submitter: mei\nMergeq-Change-Id: a\n\n");
+                .isEqualTo("Add a (#7)\n\nChange a\n\nMergeq-Submitter: mei\nMergeq-Commit: " + request.expectedCommit()
+                        + "\nMergeq-Change-Id: a\n\n");
     }
 
     @Test

@@ -118,8 +118,7 @@ final class BuildRunner {
             log.writeNote("these changes modify other paths than at their submission: " + diverged);
             targets = diverged.contains(request.head().id()) ? List.of(ChangeSpec.ALL_TARGETS) : targets;
         }
-        BuildReport report =
-                applied.addRestorationMessage(request, buildCommit(request, workspace, applied, targets, control, log));
+        BuildReport report = buildCommit(request, workspace, applied, targets, control, log);
         // A named target would attribute the failure to the head, although a diverged dependency may have broken it.
         return diverged.isEmpty() ? report : createReport(report.result(), report.message());
     }

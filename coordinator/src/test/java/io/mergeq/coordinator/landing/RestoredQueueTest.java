@@ -1,0 +1,143 @@
+package io.mergeq.coordinator.landing;
+
+import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.git.Git;
+import io.mergeq.git.submission.CommitPins;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A queue from a backup reads from the mainline what has landed since, also under release 0.4. */
+class RestoredQueueTest {
+    private static final Map<String, String> FEATURE = Map.of("x/feature", createText("feature"));
+    private static final Map<String, String> CHILD = Map.of("y/child", "child\n");
+
+    private final LandingFixture queue;
+    private final OwnDiffFixture history;
+    private final TestRemote remote;
+
+    RestoredQueueTest(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+        history = new OwnDiffFixture(queue);
+        remote = queue.remote;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"squash, false", "squash, true", "merge, false", "old release, false", "old release, true"})
+    void recognizesChangeThatLandedAfterBackup(String method, boolean prunesCommit) throws IOException {
+        if (method.equals("merge")) {
+            history.enableMergeCommits();
+        }
+        history.pushAdjacentInsertion();
+        history.branches.submitBranch("insertion");
+        LandingFixture.Backup backup = queue.createBackup();
+        landChange("insertion", method.equals("old release"));
+        String landing = remote.resolveRevision("main");
+        if (prunesCommit) {
+            pruneBranch("insertion");
+        }
+
+        backup.restoreQueue();
+
+        assertThat(((Verdict.Landed) queue.getVerdict("insertion")).commit()).isEqualTo(landing);
+        assertThat(remote.resolveRevision("main")).isEqualTo(landing);
+    }
+
+    @Test
+    void failsOnlyChangeWhoseCommitWasPruned() throws IOException {
+        history.branches.submitNewBranch("cancelled", "main", FEATURE);
+        queue.runBuilds("cancelled");
+        LandingFixture.Backup backup = queue.createBackup();
+        pruneBranch("cancelled");
+
+        backup.restoreQueue();
+
+        queue.assertFailed("cancelled", FailureReason.MERGE_CONFLICT, "no longer has commit");
+        history.landNewBranch("later", "main", CHILD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotLandForgottenBranchAgain(boolean oldRelease) throws IOException {
+        history.pushAdjacentInsertion();
+        LandingFixture.Backup backup = queue.createBackup();
+        history.branches.submitBranch("insertion");
+        landChange("insertion", oldRelease);
+        backup.restoreQueue();
+        remote.getRemoteGit().runCommand("branch", "again", "insertion");
+
+        history.branches.submitBranch("again");
+
+        queue.assertFailed("again", FailureReason.EMPTY_DIFF, "already");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void keepsDeletionOfChild(boolean oldRelease, boolean restores) throws IOException {
+        LandingFixture.Backup backup = queue.createBackup();
+        history.branches.submitNewBranch("parent", "main", Map.of("x/debug", "1", "x/feature", "1"));
+        landChange("parent", oldRelease);
+        if (restores) {
+            backup.restoreQueue();
+        }
+        history.pushCommit("child", "parent", Map.of("x/debug", "", "y/child", "1"));
+
+        assertThat(history.landBranch("child")).isEqualTo(Map.of("x/debug", "", "y/child", "1"));
+    }
+
+    @Test
+    void refusesBranchThatMayBePartOfForgottenLandingOfOldRelease() throws IOException {
+        LandingFixture.Backup backup = queue.createBackup();
+        String first = history.pushCommit("parent", "main", FEATURE);
+        history.branches.submitNewBranch("parent", first, Map.of("x/second", "2"));
+        history.landAsOldRelease("parent");
+        backup.restoreQueue();
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", first, CHILD))
+                .hasMessageContainingAll(first, "no record of change parent");
+    }
+
+    @Test
+    void doesNotLandChangeWhoseSuccessorLandedAfterBackup() throws IOException {
+        history.pushAdjacentInsertion();
+        history.branches.submitBranch("insertion");
+        LandingFixture.Backup backup = queue.createBackup();
+        queue.cancelChange("insertion");
+        history.landNewBranch("successor", "insertion", CHILD);
+        String tip = remote.resolveRevision("main");
+        backup.restoreQueue();
+
+        history.resolveChange("insertion");
+
+        queue.assertFailed("insertion", FailureReason.MERGE_CONFLICT, "has landed since its submission");
+        assertThat(remote.resolveRevision("main")).isEqualTo(tip);
+    }
+
+    private void landChange(String id, boolean oldRelease) throws IOException {
+        if (oldRelease) {
+            history.landAsOldRelease(id);
+        } else {
+            history.landBranch(id);
+        }
+    }
+
+    private void pruneBranch(String branch) throws IOException {
+        Git git = remote.getRemoteGit();
+        String deletions = git.runCommand(
+                        "for-each-ref", "--format=delete %(refname)", CommitPins.PREFIX, "refs/heads/" + branch)
+                .output();
+        git.runWithInput(deletions, "update-ref", "--stdin");
+        git.runCommand("gc", "--quiet", "--prune=now");
+    }
+}

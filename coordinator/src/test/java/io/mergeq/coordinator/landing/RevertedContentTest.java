@@ -1,0 +1,162 @@
+package io.mergeq.coordinator.landing;
+
+import static io.mergeq.coordinator.landing.OwnDiffFixture.createText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.mergeq.core.mainline.HoldReason;
+import io.mergeq.core.queue.FailureReason;
+import io.mergeq.core.queue.Verdict;
+import io.mergeq.core.queue.VerdictRules;
+import io.mergeq.git.Git;
+import io.mergeq.git.testing.TestRemote;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Content that a revert or a force-push removed returns only with a branch that is submitted afterwards. */
+class RevertedContentTest {
+    private static final Map<String, String> FEATURE = Map.of("x/feature", createText("feature"));
+    private static final Map<String, String> CHILD = Map.of("y/child", "child\n");
+
+    private final LandingFixture queue;
+    private final OwnDiffFixture history;
+    private final TestRemote remote;
+
+    RevertedContentTest(@TempDir Path directory) throws IOException {
+        queue = new LandingFixture(directory);
+        history = new OwnDiffFixture(queue);
+        remote = queue.remote;
+    }
+
+    @Test
+    void stacksChildOnResubmittedParent() throws IOException {
+        String parent = history.landNewBranch("parent", "main", FEATURE);
+        history.pushCommit("main", "main", Map.of("x/feature", ""));
+        remote.getRemoteGit().runCommand("branch", "again", parent);
+        history.branches.submitBranch("again");
+        history.branches.submitNewBranch("child", parent, CHILD);
+
+        queue.cancelChange("again");
+
+        queue.assertFailed("child", FailureReason.PARENT_NOT_LANDED, "again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revert of the revert", "partial revert"})
+    void landsOnlyNewCommitsAfter(String event) throws IOException {
+        Map<String, String> files = Map.of("x/a", "a", "x/b", "b");
+        history.landNewBranch("parent", "main", files);
+        if (event.equals("partial revert")) {
+            history.pushCommit("main", "main", Map.of("x/a", ""));
+        } else {
+            history.pushCommit("main", "main", Map.of("x/a", "", "x/b", ""));
+            history.pushCommit("main", "main", files);
+        }
+        history.pushCommit("child", "parent", CHILD);
+
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
+    }
+
+    @Test
+    void refusesBranchAfterPartialRevertThatNamesItsLanding() throws IOException {
+        history.landNewBranch("parent", "main", Map.of("x/a", "a", "x/b", "b"));
+        String revert = history.pushCommit(
+                "main", "main", Map.of("x/a", ""), "This reverts commit " + remote.resolveRevision("main") + ".");
+
+        assertThatThrownBy(() -> history.branches.submitNewBranch("child", "parent", CHILD))
+                .hasMessageContainingAll(revert, "is not its exact revert");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void landsRevertedChangesOfLandedStackAgain(boolean revertsBoth) throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        history.landNewBranch("child", "parent", CHILD);
+        Map<String, String> expectedEdits = new HashMap<>(FEATURE);
+        String message = "This reverts commit " + remote.resolveRevision("main^") + ".";
+        if (revertsBoth) {
+            expectedEdits.putAll(CHILD);
+            message += "\nThis reverts commit " + remote.resolveRevision("main") + ".";
+        }
+        history.pushCommit("main", "main", Maps.transformValues(expectedEdits, text -> ""), message);
+        remote.getRemoteGit().runCommand("branch", "again", "child");
+
+        assertThat(history.landBranch("again")).isEqualTo(expectedEdits);
+        history.pushCommit("next", "child", Map.of("z/next", "1"));
+        assertThat(history.landBranch("next")).isEqualTo(Map.of("z/next", "1"));
+    }
+
+    @Test
+    void buildsChildAgainIfOnePushAddsAndRevertsItsParent() throws IOException {
+        history.branches.submitNewBranch("parent", "main", FEATURE);
+        history.branches.submitNewBranch("child", "parent", CHILD);
+        queue.runBuilds("child");
+
+        history.moveMainline(history.pushCommit("revert", "parent", Map.of("x/feature", "")));
+
+        assertThat(queue.getVerdict("parent")).isInstanceOf(Verdict.Landed.class);
+        assertThat(VerdictRules.findEligiblePass(queue.getChange("child"))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsChangeWhoseParentForcePushRemoved(boolean mergesCommits) throws IOException {
+        if (mergesCommits) {
+            history.enableMergeCommits();
+        }
+        String oldTip = remote.resolveRevision("main");
+        history.landNewBranch("leak", "main", FEATURE);
+        String removedTip = remote.resolveRevision("main");
+        history.branches.submitNewBranch("child", mergesCommits ? "main" : "leak", CHILD);
+
+        history.moveMainline(oldTip);
+
+        assertThat(queue.getChange("child").getHoldReason()).isEqualTo(HoldReason.REWRITE_CONFLICT);
+        history.moveMainline(removedTip);
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
+    }
+
+    @Test
+    void landsChildAfterRewriteOfWholeHistory() throws IOException {
+        history.landNewBranch("parent", "main", FEATURE);
+        history.branches.submitNewBranch("child", "parent", CHILD);
+        Git git = remote.getRemoteGit();
+        String root = remote.resolveRevision("main~2");
+        String tip = "";
+        for (String commit : List.of(root, "main^", "main")) {
+            String text = git.runCommand("cat-file", "commit", commit).output();
+            tip = git.runWithInput(
+                            text.replaceFirst("parent \\w{40}", "parent " + tip).replace("Initial", "Rewritten"),
+                            "hash-object",
+                            "-t",
+                            "commit",
+                            "-w",
+                            "--stdin")
+                    .getFirstLine();
+        }
+
+        history.moveMainline(tip);
+
+        assertThat(history.landBranch("child")).isEqualTo(CHILD);
+    }
+
+    @Test
+    void recognizesChildThatIsPushedWithPartOfItsParent() throws IOException {
+        String first = history.pushCommit("parent", "main", FEATURE);
+        history.branches.submitNewBranch("parent", first, Map.of("x/second", "2"));
+        String child = history.branches.submitNewBranch("child", first, CHILD);
+
+        history.moveMainline(child);
+
+        assertThat(((Verdict.Landed) queue.getVerdict("child")).commit()).isEqualTo(child);
+        assertThat(history.landBranch("parent")).isEqualTo(Map.of("x/second", "2"));
+    }
+}

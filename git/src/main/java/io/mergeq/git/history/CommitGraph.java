@@ -1,0 +1,242 @@
+package io.mergeq.git.history;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.Git;
+import io.mergeq.git.GitException;
+import io.mergeq.git.SquashedMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The commits of some branches and of the mainline, from a common ancestor of all their fork points. Immutable. */
+public final class CommitGraph {
+    private static final int COMMIT_FIELD_COUNT = 4;
+    private static final Splitter ID_SPLITTER = Splitter.on(' ').omitEmptyStrings();
+    private static final Pattern NAMED_REVERT = Pattern.compile("This reverts commit ([0-9a-f]{40})");
+
+    /** Parents first. */
+    private final List<Commit> commits;
+
+    private final Map<String, Integer> indexesById = new HashMap<>();
+    private final int[][] parentIndexes;
+
+    /**
+     * One commit. Its parents may be outside the graph.
+     *
+     * @param author its name, address and time
+     * @param change the id in its trailer; null if mergeq did not create it
+     * @param listedCommits the commits that its trailers list; empty if release 0.4 or earlier created it
+     * @param namedReverts the commits that its message calls reverted
+     */
+    public record Commit(
+            String id,
+            List<String> parents,
+            String author,
+            @Nullable ChangeId change,
+            List<String> listedCommits,
+            List<String> namedReverts) {}
+
+    /** An immutable set of the graph's commits. It iterates over parents first. */
+    public final class CommitSet implements Iterable<Commit> {
+        private final BitSet indexes;
+
+        private CommitSet(BitSet indexes) {
+            this.indexes = indexes;
+        }
+
+        public boolean contains(String id) {
+            Integer index = indexesById.get(id);
+            return index != null && indexes.get(index);
+        }
+
+        public boolean containsAny(Collection<String> ids) {
+            return ids.stream().anyMatch(this::contains);
+        }
+
+        public boolean isEmpty() {
+            return indexes.isEmpty();
+        }
+
+        public CommitSet plus(CommitSet other) {
+            return combineSets(other, BitSet::or);
+        }
+
+        public CommitSet minus(CommitSet other) {
+            return combineSets(other, BitSet::andNot);
+        }
+
+        public CommitSet intersect(CommitSet other) {
+            return combineSets(other, BitSet::and);
+        }
+
+        private CommitSet combineSets(CommitSet other, BiConsumer<BitSet, BitSet> operation) {
+            BitSet result = (BitSet) indexes.clone();
+            operation.accept(result, other.indexes);
+            return new CommitSet(result);
+        }
+
+        /** Returns these commits and their ancestors. */
+        public CommitSet addAncestors() {
+            BitSet result = (BitSet) indexes.clone();
+            for (int index = result.length() - 1; index >= 0; index = result.previousSetBit(index - 1)) {
+                for (int parentIndex : parentIndexes[index]) {
+                    result.set(parentIndex);
+                }
+            }
+            return new CommitSet(result);
+        }
+
+        /** Returns these commits and their descendants. */
+        CommitSet addDescendants() {
+            BitSet result = (BitSet) indexes.clone();
+            for (int index = Math.max(0, result.nextSetBit(0)); index < commits.size(); index++) {
+                for (int parentIndex : parentIndexes[index]) {
+                    result.set(index, result.get(index) || result.get(parentIndex));
+                }
+            }
+            return new CommitSet(result);
+        }
+
+        /** Returns the commits that have no child in this set. */
+        public CommitSet findTips() {
+            BitSet result = (BitSet) indexes.clone();
+            indexes.stream()
+                    .flatMap(index -> Arrays.stream(parentIndexes[index]))
+                    .forEach(result::clear);
+            return new CommitSet(result);
+        }
+
+        public Stream<Commit> stream() {
+            return indexes.stream().mapToObj(commits::get);
+        }
+
+        public List<String> listIds() {
+            return stream().map(Commit::id).toList();
+        }
+
+        @Override
+        public Iterator<Commit> iterator() {
+            return stream().iterator();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof CommitSet set && indexes.equals(set.indexes);
+        }
+
+        @Override
+        public int hashCode() {
+            return indexes.hashCode();
+        }
+    }
+
+    private CommitGraph(List<Commit> commits) {
+        this.commits = commits;
+        commits.forEach(commit -> indexesById.put(commit.id(), indexesById.size()));
+        parentIndexes = commits.stream()
+                .map(commit -> streamIndexes(commit.parents()).toArray())
+                .toArray(int[][]::new);
+    }
+
+    /** Reads what {@code mainline} and {@code tips} reach. The oldest commit may have only its id. */
+    public static CommitGraph readGraph(Git git, String mainline, Collection<String> tips) throws GitException {
+        List<Commit> commits = new ArrayList<>();
+        List<String> revisions = new ArrayList<>(tips);
+        revisions.add(mainline);
+        findForkPoint(git, mainline, tips).ifPresent(id -> {
+            commits.add(new Commit(id, List.of(), "", null, List.of(), List.of()));
+            revisions.add("^" + id);
+        });
+        List<String> fields = git.runWithInput(
+                        String.join("\n", revisions) + "\n",
+                        "log",
+                        "-z",
+                        "--topo-order",
+                        "--reverse",
+                        "--format=%H%x00%P%x00%an <%ae> %at%x00%B",
+                        "--stdin")
+                .splitFields();
+        Lists.partition(fields, COMMIT_FIELD_COUNT).forEach(row -> commits.add(parseCommit(row)));
+        return new CommitGraph(commits);
+    }
+
+    /** Returns a common ancestor of the mainline commits at which {@code tips} left or merged the mainline, if there is one. */
+    private static Optional<String> findForkPoint(Git git, String mainline, Collection<String> tips)
+            throws GitException {
+        String input = String.join("\n", tips) + "\n^" + mainline + "\n";
+        Map<String, Boolean> reachesMainlineById = new HashMap<>();
+        Set<String> boundary = new LinkedHashSet<>();
+        for (String line : git.runWithInput(input, "rev-list", "--parents", "--topo-order", "--reverse", "--stdin")
+                .output()
+                .lines()
+                .toList()) {
+            List<String> ids = ID_SPLITTER.splitToList(line);
+            List<String> parents = ids.subList(1, ids.size());
+            parents.stream().filter(id -> !reachesMainlineById.containsKey(id)).forEachOrdered(boundary::add);
+            reachesMainlineById.put(
+                    ids.get(0), parents.stream().anyMatch(id -> reachesMainlineById.getOrDefault(id, true)));
+        }
+        if (!tips.stream().allMatch(id -> reachesMainlineById.getOrDefault(id, true))) {
+            return Optional.empty();
+        }
+        if (boundary.size() < 2) {
+            return Optional.of(boundary.stream().findFirst().orElse(mainline));
+        }
+        List<String> arguments = new ArrayList<>(List.of("merge-base", "--octopus"));
+        arguments.addAll(boundary);
+        return git.runUnchecked("", arguments).output().lines().findFirst();
+    }
+
+    private static Commit parseCommit(List<String> row) {
+        String message = row.get(3);
+        return new Commit(
+                row.get(0),
+                ID_SPLITTER.splitToList(row.get(1)),
+                row.get(2),
+                SquashedMessage.findChangeId(message),
+                SquashedMessage.findListedCommits(message),
+                NAMED_REVERT
+                        .matcher(message)
+                        .results()
+                        .map(match -> match.group(1))
+                        .toList());
+    }
+
+    private IntStream streamIndexes(Collection<String> ids) {
+        return ids.stream().map(indexesById::get).filter(Objects::nonNull).mapToInt(Integer::intValue);
+    }
+
+    CommitSet getCommits() {
+        BitSet indexes = new BitSet();
+        indexes.set(0, commits.size());
+        return new CommitSet(indexes);
+    }
+
+    /** Returns the elements of {@code ids} that are in the graph. */
+    public CommitSet selectCommits(Collection<String> ids) {
+        BitSet indexes = new BitSet();
+        streamIndexes(ids).forEach(indexes::set);
+        return new CommitSet(indexes);
+    }
+
+    /** Returns the commits that {@code id} reaches, including itself. */
+    public CommitSet findAncestors(String id) {
+        return selectCommits(List.of(id)).addAncestors();
+    }
+}

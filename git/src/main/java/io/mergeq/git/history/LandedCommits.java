@@ -1,0 +1,203 @@
+package io.mergeq.git.history;
+
+import com.google.common.collect.Lists;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.FinalChange;
+import io.mergeq.git.GitChange;
+import io.mergeq.git.GitChangeProto;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.TreeMerger;
+import io.mergeq.git.history.CommitGraph.Commit;
+import io.mergeq.git.history.CommitGraph.CommitSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which commits of a branch have landed. A <i>landing</i> is a mainline commit with a change id. Its trailers list the
+ * commits that it holds, and these have landed unless it is reverted. Not thread-safe.
+ */
+public final class LandedCommits {
+    /** Bounds the search for the commits of a landing of which there is no record. */
+    private static final int MAX_TRIAL_MERGES = 50;
+
+    private final Mirror mirror;
+    private final CommitGraph graph;
+    private final CommitSet mainline;
+    private final ChangeLookup history;
+    private final RevertFinder reverts;
+    private final Map<String, List<String>> commitsByLanding = new HashMap<>();
+
+    /** The landings without a record, each with a commit of a branch that has the same author and time. */
+    private final Map<Commit, Commit> unknownLandings = new LinkedHashMap<>();
+
+    /** Finds a final change. */
+    public interface ChangeLookup {
+        @Nullable
+        FinalChange findChange(ChangeId id);
+    }
+
+    /**
+     * The state of a branch on one mainline commit.
+     *
+     * @param mainline the ancestors of that commit
+     * @param landings maps each landing, also a reverted one, to the commits of the branch that it holds; oldest first
+     */
+    public record Branch(String head, CommitSet mainline, CommitSet unlanded, Map<Commit, CommitSet> landings) {}
+
+    /** Reads the history of {@code tips} and of {@code mainlineCommit}. {@code history} serves landings that list no commits. */
+    public LandedCommits(Mirror mirror, String mainlineCommit, Collection<String> tips, ChangeLookup history)
+            throws GitException {
+        this.mirror = mirror;
+        this.graph = CommitGraph.readGraph(mirror.getGit(), mainlineCommit, tips);
+        this.mainline = graph.findAncestors(mainlineCommit);
+        this.history = history;
+        this.reverts = new RevertFinder(mirror, graph);
+    }
+
+    public CommitGraph getGraph() {
+        return graph;
+    }
+
+    /** Classifies the commits that {@code head} reaches, and that neither {@code tip} nor {@code excludedTips} do. */
+    public Branch classifyCommits(String head, String tip, List<String> excludedTips) throws GitException {
+        CommitSet tipAncestors = graph.findAncestors(tip);
+        CommitSet headAncestors = graph.findAncestors(head);
+        CommitSet commits = headAncestors
+                .minus(tipAncestors)
+                .minus(graph.selectCommits(excludedTips).addAncestors());
+        Map<Commit, CommitSet> landings = new LinkedHashMap<>();
+        for (Commit commit : tipAncestors) {
+            List<String> listed = listCommits(commit);
+            if (commits.containsAny(listed)) {
+                landings.put(commit, graph.selectCommits(listed).intersect(commits));
+            }
+        }
+        CommitSet unlanded = commits;
+        for (Map.Entry<Commit, CommitSet> entry : Lists.reverse(List.copyOf(landings.entrySet()))) {
+            Commit landing = entry.getKey();
+            // A branch that has merged the landing, but not its revert, has the content in its merge base.
+            CommitSet visible =
+                    headAncestors.contains(landing.id()) ? tipAncestors.intersect(headAncestors) : tipAncestors;
+            if (!unlanded.intersect(entry.getValue()).isEmpty()
+                    && !(isReverted(landing, visible, commits, new HashMap<>())
+                            && isReverted(landing, tipAncestors, commits, new HashMap<>()))) {
+                unlanded = unlanded.minus(entry.getValue());
+            }
+        }
+        return new Branch(head, tipAncestors, unlanded, landings);
+    }
+
+    /** Throws if a landing without a record may hold one of {@code ownCommits}, and is not one of {@code pendingIds}. */
+    public void requireKnownLandings(CommitSet ownCommits, Set<ChangeId> pendingIds) {
+        unknownLandings.forEach((landing, commit) -> {
+            if (ownCommits.contains(commit.id()) && !pendingIds.contains(landing.change())) {
+                throw new UnclearContentException(
+                        "contains commit " + commit.id() + ", which may have landed in commit " + landing.id()
+                                + ", but the queue has no record of change " + landing.change());
+            }
+        });
+    }
+
+    /**
+     * Returns whether {@code visible} has a revert of {@code commit} that is not itself reverted. A landing of some of {@code
+     * branchCommits} is no revert, because the branch has that edit too.
+     */
+    private boolean isReverted(
+            Commit commit, CommitSet visible, CommitSet branchCommits, Map<String, Boolean> resultsByRevert)
+            throws GitException {
+        for (RevertFinder.Revert revert : reverts.findReverts(commit)) {
+            String id = revert.commit().id();
+            if (!visible.contains(id) || branchCommits.containsAny(listCommits(revert.commit()))) {
+                continue;
+            }
+            Boolean undone = resultsByRevert.get(id);
+            if (undone == null) {
+                undone = isReverted(revert.commit(), visible, graph.selectCommits(List.of()), resultsByRevert);
+                resultsByRevert.put(id, undone);
+            }
+            if (!undone) {
+                if (!revert.exact()) {
+                    throw new UnclearContentException("contains landed commits whose state is unknown: commit " + id
+                            + " names commit " + commit.id() + " as reverted, but is not its exact revert");
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the commits that {@code commit} has landed. */
+    private List<String> listCommits(Commit commit) throws GitException {
+        ChangeId id = commit.change();
+        if (id == null || commit.parents().isEmpty()) {
+            return List.of();
+        }
+        List<String> commits =
+                commit.listedCommits().isEmpty() ? commitsByLanding.get(commit.id()) : commit.listedCommits();
+        if (commits == null) {
+            FinalChange change = history.findChange(id);
+            commits = change != null && change.outcome().isLanded()
+                    ? listRecordedCommits(commit, GitChange.parsePayload(change.payload()))
+                    : inferCommits(commit);
+            commitsByLanding.put(commit.id(), commits);
+        }
+        return commits;
+    }
+
+    /** Releases 0.3 and 0.4 also landed the squashed bases of {@code change} that were reverted at the time. */
+    private List<String> listRecordedCommits(Commit landing, GitChangeProto.GitChange change) throws GitException {
+        List<String> commits = new ArrayList<>(change.getAnalysis().getOwnCommitsList());
+        CommitSet bases = graph.selectCommits(Stream.concat(
+                        change.getSquashedBasesList().stream().map(GitChangeProto.SquashedBase::getCommit),
+                        change.getStackParent().getBaseCommitsList().stream())
+                .toList());
+        for (Commit base : bases) {
+            commits.addAll(classifyCommits(base.id(), landing.parents().get(0), List.of())
+                    .unlanded()
+                    .listIds());
+        }
+        return commits;
+    }
+
+    /**
+     * Searches the branches for commits whose merge onto the parent of {@code landing} gives its tree. A landing has the author
+     * and time of its first commit.
+     */
+    private List<String> inferCommits(Commit landing) throws GitException {
+        String parent = landing.parents().get(0);
+        CommitSet branchCommits = graph.getCommits().minus(mainline);
+        List<Commit> firstCommits = branchCommits.stream()
+                .filter(commit ->
+                        commit.parents().size() == 1 && commit.author().equals(landing.author()))
+                .toList();
+        if (landing.parents().size() > 1 || firstCommits.isEmpty()) {
+            return List.of();
+        }
+        TreeMerger merger = new TreeMerger(mirror);
+        String parentTree = mirror.readTreeId(parent);
+        String tree = mirror.readTreeId(landing.id());
+        int mergeCount = 0;
+        for (Commit first : Lists.reverse(firstCommits)) {
+            List<String> bases = List.of(parent, first.parents().get(0));
+            for (Commit last :
+                    graph.selectCommits(List.of(first.id())).addDescendants().intersect(branchCommits)) {
+                if (++mergeCount <= MAX_TRIAL_MERGES
+                        && merger.mergeCommit(parentTree, bases, last.id()).hasTree(tree)) {
+                    return graph.findAncestors(last.id())
+                            .minus(graph.selectCommits(bases).addAncestors())
+                            .listIds();
+                }
+            }
+        }
+        unknownLandings.put(landing, firstCommits.get(0));
+        return List.of();
+    }
+}

@@ -1,0 +1,108 @@
+package io.mergeq.git.landing;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.core.queue.Submission;
+import io.mergeq.git.ApplyResult;
+import io.mergeq.git.ChangeApplier;
+import io.mergeq.git.CommitOptions;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.history.LandedCommits;
+import io.mergeq.git.history.OwnDiffCheck;
+import io.mergeq.git.submission.AcceptedBranch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Creates the commits of a landing, and checks that each holds the own diff of its change and nothing else. */
+record LandingCommits(Mirror mirror, LandedCommits.ChangeLookup history, CommitOptions options) {
+    /** Creates one commit on {@code tip} for each of {@code changes}, up to the first that cannot land. */
+    ApplyResult createCommits(String tip, List<Submission> changes, long commitTimeS) throws GitException {
+        List<AcceptedBranch> branches = AcceptedBranch.fromSubmissions(changes);
+        int availableCount = countAvailableChanges(listCommits(branches));
+        ApplyResult result = new ChangeApplier(mirror, options)
+                .applyChanges(
+                        tip,
+                        Lists.transform(changes.subList(0, availableCount), Submission::toTreeChange),
+                        commitTimeS);
+        int commitCount = result.commits().size();
+        if (commitCount > 0) {
+            OwnDiffCheck check = createCheck(tip, branches.subList(0, commitCount), result.tip());
+            for (int index = 0; index < commitCount; index++) {
+                AcceptedBranch branch = branches.get(index);
+                Optional<String> problem = check.findProblem(
+                        branch.change(),
+                        branch.analysis().ownCommits(),
+                        List.of(),
+                        index == 0 ? tip : result.commits().get(index - 1));
+                if (problem.isPresent()) {
+                    return result.truncateCommits(tip, index, new ApplyResult.Failure(branch.getId(), problem.get()));
+                }
+            }
+        }
+        if (result.failure() != null || commitCount == changes.size()) {
+            return result;
+        }
+        AcceptedBranch missing = branches.get(commitCount);
+        return result.truncateCommits(
+                tip,
+                commitCount,
+                new ApplyResult.Failure(
+                        missing.getId(),
+                        "the repository no longer has commit "
+                                + missing.change().commit() + "; push the branch and submit it again"));
+    }
+
+    /** Returns the elements of {@code changes} whose base is invalid on {@code tip}, if their {@code undecided} ancestors land. */
+    Set<ChangeId> findInvalidChanges(String tip, List<AcceptedBranch> changes, List<AcceptedBranch> undecided)
+            throws GitException {
+        if (changes.isEmpty()) {
+            return Set.of();
+        }
+        Map<ChangeId, AcceptedBranch> undecidedById = Maps.uniqueIndex(undecided, AcceptedBranch::getId);
+        OwnDiffCheck check = createCheck(tip, changes, tip);
+        Set<ChangeId> invalidIds = new HashSet<>();
+        for (AcceptedBranch change : changes) {
+            List<String> pendingCommits = Stream.iterate(
+                            undecidedById.get(change.spec().parent()),
+                            Objects::nonNull,
+                            ancestor -> undecidedById.get(ancestor.spec().parent()))
+                    .flatMap(ancestor -> ancestor.analysis().ownCommits().stream())
+                    .toList();
+            if (check.findProblem(change.change(), change.analysis().ownCommits(), pendingCommits, tip)
+                    .isPresent()) {
+                invalidIds.add(change.getId());
+            }
+        }
+        return invalidIds;
+    }
+
+    private OwnDiffCheck createCheck(String tip, List<AcceptedBranch> changes, String lastCommit) throws GitException {
+        List<String> tips = new ArrayList<>(listCommits(changes));
+        tips.add(lastCommit);
+        return new OwnDiffCheck(mirror, new LandedCommits(mirror, tip, tips, history), options.mergesCommits());
+    }
+
+    /** Returns how many leading {@code commits} the remote has. The pins of a restored queue may have been deleted. */
+    private int countAvailableChanges(List<String> commits) throws GitException {
+        if (mirror.tryFetchCommits(commits)) {
+            return commits.size();
+        }
+        int count = 0;
+        while (count < commits.size() && mirror.tryFetchCommits(commits.subList(count, count + 1))) {
+            count++;
+        }
+        return count;
+    }
+
+    private static List<String> listCommits(List<AcceptedBranch> changes) {
+        return Lists.transform(changes, change -> change.change().commit());
+    }
+}

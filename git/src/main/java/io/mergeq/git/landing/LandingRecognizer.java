@@ -1,0 +1,126 @@
+package io.mergeq.git.landing;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.mergeq.core.mainline.LandingIntent;
+import io.mergeq.core.queue.ChangeId;
+import io.mergeq.git.GitException;
+import io.mergeq.git.Mirror;
+import io.mergeq.git.SquashedMessage;
+import io.mergeq.git.TreeMerger;
+import io.mergeq.git.submission.AcceptedBranch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the undecided changes that are on the mainline: those that were pushed directly, or landed after a backup. */
+record LandingRecognizer(Mirror mirror) {
+    private static final int COMMIT_FIELD_COUNT = 3;
+
+    /** Bounds the messages in memory. */
+    private static final int PAGE_SIZE = 10_000;
+
+    /**
+     * Returns the elements of {@code changes} that a commit in {@code range} has landed or reaches, oldest first. {@code range} ends
+     * with the mainline's tip.
+     */
+    List<LandingIntent.Member> findLandedChanges(String range, List<AcceptedBranch> changes) throws GitException {
+        if (changes.isEmpty()) {
+            return List.of();
+        }
+        Map<ChangeId, AcceptedBranch> changesById = Maps.uniqueIndex(changes, AcceptedBranch::getId);
+        // Children precede their parents.
+        Map<String, List<String>> parentsById = new LinkedHashMap<>();
+        Map<ChangeId, String> landings = new HashMap<>();
+        for (int offset = 0; offset == parentsById.size(); offset += PAGE_SIZE) {
+            for (List<String> row : readCommits(range, offset)) {
+                List<String> parents = Splitter.on(' ').omitEmptyStrings().splitToList(row.get(1));
+                parentsById.put(row.get(0), parents);
+                AcceptedBranch change = changesById.get(SquashedMessage.findChangeId(row.get(2)));
+                if (change != null && !parents.isEmpty() && isLanding(row.get(0), parents.get(0), row.get(2), change)) {
+                    landings.put(change.getId(), row.get(0));
+                }
+            }
+        }
+        List<String> commits = Lists.reverse(List.copyOf(parentsById.keySet()));
+        Map<String, String> mergesById = findFirstParentMerges(parentsById);
+        Map<String, List<LandingIntent.Member>> membersByCommit = new HashMap<>();
+        for (AcceptedBranch change : changes) {
+            String head = change.change().commit();
+            String landing = landings.getOrDefault(change.getId(), mergesById.get(head));
+            if (landing != null) {
+                // One merge can reach several changes of a stack.
+                membersByCommit
+                        .computeIfAbsent(landings.getOrDefault(change.getId(), head), unused -> new ArrayList<>())
+                        .add(new LandingIntent.Member(change.getId(), landing));
+            }
+        }
+        return commits.stream()
+                .flatMap(commit -> membersByCommit.getOrDefault(commit, List.of()).stream())
+                .toList();
+    }
+
+    private List<List<String>> readCommits(String range, int offset) throws GitException {
+        return Lists.partition(
+                mirror.getGit()
+                        .runCommand(
+                                "log",
+                                "-z",
+                                "--topo-order",
+                                "--skip=" + offset,
+                                "--max-count=" + PAGE_SIZE,
+                                "--format=%H%x00%P%x00%B",
+                                range)
+                        .splitFields(),
+                COMMIT_FIELD_COUNT);
+    }
+
+    /** Maps each commit to the oldest first-parent commit that reaches it. The first key of {@code parentsById} is the tip. */
+    private static Map<String, String> findFirstParentMerges(Map<String, List<String>> parentsById) {
+        List<String> firstParents = new ArrayList<>();
+        for (String commit = Iterables.getFirst(parentsById.keySet(), "");
+                parentsById.containsKey(commit);
+                commit = Iterables.getFirst(parentsById.get(commit), "")) {
+            firstParents.add(commit);
+        }
+        Map<String, String> merges = new HashMap<>();
+        for (String merge : Lists.reverse(firstParents)) {
+            Deque<String> worklist = new ArrayDeque<>(List.of(merge));
+            while (!worklist.isEmpty()) {
+                String commit = worklist.remove();
+                List<String> parents = parentsById.get(commit);
+                if (parents != null && merges.putIfAbsent(commit, merge) == null) {
+                    worklist.addAll(parents);
+                }
+            }
+        }
+        return merges;
+    }
+
+    /** Returns whether {@code commit}, whose {@code message} has the id of {@code branch}, is its landing. */
+    private boolean isLanding(String commit, String parent, String message, AcceptedBranch branch) throws GitException {
+        List<String> listedCommits = SquashedMessage.findListedCommits(message);
+        if (!listedCommits.isEmpty()) {
+            // The list omits the commits that were pushed directly. After a revert, the head need not be listed.
+            return listedCommits.contains(branch.change().commit())
+                    || Set.copyOf(listedCommits)
+                            .equals(Set.copyOf(branch.analysis().ownCommits()));
+        }
+        if (!mirror.tryFetchCommits(List.of(branch.change().commit()))) {
+            return true;
+        }
+        // Release 0.4 listed no commits. Where it added reverted commits, only the second merge gives the same tree.
+        String tree = mirror.readTreeId(commit);
+        TreeMerger merger = new TreeMerger(mirror);
+        return merger.mergeChange(mirror.readTreeId(parent), parent, branch.change())
+                        .hasTree(tree)
+                || merger.mergeChange(tree, commit, branch.change()).hasTree(tree);
+    }
+}
