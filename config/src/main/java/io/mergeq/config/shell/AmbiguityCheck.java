@@ -1,54 +1,198 @@
 package io.mergeq.config.shell;
 
-import io.mergeq.config.shell.Statement.Command;
 import io.mergeq.config.shell.Statement.Pipeline;
+import io.mergeq.config.shell.Statement.Substitution;
+import java.util.List;
 import java.util.Set;
 
-/** Refuses the statements of {@code text} that do not say whether a failure is expected. */
-record AmbiguityCheck(String text) {
-    private static final Set<String> JUMPS = Set.of("break", "continue", "return", "exit");
-    private static final Set<String> NO_OPERATIONS = Set.of("true", ":");
+/**
+ * Refuses the constructs of {@code text} that do not say whether a failure is expected, or whose failure
+ * {@link ScriptEditor} cannot report.
+ *
+ * @param endsJobs whether the script has a {@code wait} or a {@code kill}
+ * @param errors names the line of the outermost script
+ */
+record AmbiguityCheck(String text, Functions functions, boolean endsJobs, ErrorFactory errors) {
+    static final String SCRIPT_ON_INPUT =
+            "a script on standard input is not checked for failures; pass it to 'bash -c', or run a script file";
 
-    /** {@code last} says that the status of {@code statement} is that of the script. */
-    void checkStatement(Statement statement, boolean last) {
-        if (last && statement.isBackground()) {
-            throw createError(statement.getLastPipeline(), "nothing waits for the status of this job; remove the '&'");
-        }
-        if (!statement.condition()) {
+    private static final String BLOCK_REMEDY =
+            ", the shell ignores every failure in a block, function or substitution but the last; join its commands with"
+                    + " '&&', end each in a loop with '|| exit', or put them in 'bash -c'";
+
+    /** The names whose meaning the rewritten script relies on, besides {@link Command#isKnownProgram}. */
+    private static final Set<String> RESERVED_NAMES =
+            Set.of("wait", "kill", "jobs", "builtin", "command", "local", "true", "sleep", "mktemp");
+
+    interface ErrorFactory {
+        IllegalArgumentException createError(int offset, String problem);
+    }
+
+    /** How a block's failures are treated. */
+    private enum Context {
+        /** A statement of the script itself, whose last status is that of the script. */
+        TOP_LEVEL,
+        REQUIRED,
+        CONDITION,
+
+        /** Before {@code || true}. */
+        IGNORED
+    }
+
+    void checkScript(List<Statement> statements) {
+        checkBlock(statements, Context.TOP_LEVEL);
+    }
+
+    private void checkBlock(List<Statement> block, Context context) {
+        Context innerContext = context == Context.TOP_LEVEL ? Context.REQUIRED : context;
+        for (int statementIndex = 0; statementIndex < block.size(); statementIndex++) {
+            Statement statement = block.get(statementIndex);
+            if (statement.isBackground() && !statement.ignoresFailure() && !endsJobs) {
+                throw createError(
+                        statement.end(),
+                        "nothing waits for the status of this job; add 'wait' or remove the '&'. For a server, write"
+                                + " 'COMMAND || true &'");
+            }
+            boolean isLast = context == Context.TOP_LEVEL && statementIndex == block.size() - 1;
+            if (isLast && statement.isBackground() && !statement.ignoresFailure()) {
+                throw createError(statement.end(), "nothing waits for the status of this job; remove the '&'");
+            }
+            Evaluation evaluation = new Evaluation(
+                    statement, statement.findFirstUnhandledIndex(), statement.findFirstRequiredIndex(), isLast);
             for (int index = 0; index < statement.pipelines().size(); index++) {
-                checkPipeline(statement, index, last);
+                Pipeline pipeline = statement.pipelines().get(index);
+                boolean isIgnored = index < evaluation.unhandledIndex && statement.ignoresFailure();
+                if (innerContext == Context.REQUIRED && !isIgnored) {
+                    checkStatus(evaluation, index);
+                }
+                checkPipeline(pipeline, isIgnored ? Context.IGNORED : innerContext);
             }
         }
     }
 
-    private void checkPipeline(Statement statement, int index, boolean last) {
+    private record Evaluation(Statement statement, int unhandledIndex, int requiredIndex, boolean isLast) {}
+
+    private void checkStatus(Evaluation evaluation, int index) {
+        Statement statement = evaluation.statement;
         Pipeline pipeline = statement.pipelines().get(index);
-        boolean handled = index < statement.findFirstUnhandledIndex();
-        boolean guardsNext = statement.operators().get(index).equals("&&") && (handled || !last);
-        String finalName = statement.getLastPipeline().getLastCommand().getName();
+        boolean handled = index < evaluation.unhandledIndex;
+        boolean guardsNext = statement.operators().get(index).equals("&&") && (handled || !evaluation.isLast);
+        Command finalCommand = statement.getLastPipeline().getLastCommand();
         if (pipeline.searchesCommandOutput() && (pipeline.negated() || guardsNext)) {
             throw createError(
-                    pipeline,
+                    pipeline.getEnd(),
                     "a failure before the '|' would count as no match; write the output to a file and search that, or"
                             + " ignore such a failure with 'if COMMAND | grep ...; then ...; fi'");
         }
-        if (guardsNext && !handled && !pipeline.isPredicate() && JUMPS.contains(finalName)) {
+        if (guardsNext
+                && !handled
+                && !pipeline.isPredicate()
+                && finalCommand.hasName("break", "continue", "return", "exit")) {
+            String name = finalCommand.getName();
             throw createError(
-                    pipeline,
-                    "a failure before '&& " + finalName + "' may be an error or a condition; put '" + finalName
-                            + "' on its own line, or write 'if COMMAND; then " + finalName + "; fi'");
+                    pipeline.getEnd(),
+                    "a failure before '&& " + name + "' may be an error or a condition; put '" + name
+                            + "' on its own line, or write 'if COMMAND; then " + name + "; fi'");
         }
-        if (handled
-                && !NO_OPERATIONS.contains(finalName)
-                && pipeline.commands().stream().anyMatch(Command::needsErrexit)) {
-            throw createError(
-                    pipeline,
-                    "before '||', the shell ignores every failure in a block or function but the last; join its"
-                            + " commands with '&&', or remove the '||'");
+        if ((index < evaluation.requiredIndex || pipeline.negated())
+                && pipeline.commands().stream().anyMatch(functions::needsErrexit)) {
+            throw createError(pipeline.getEnd(), (handled ? "before '||'" : "in a condition") + BLOCK_REMEDY);
         }
     }
 
-    private IllegalArgumentException createError(Pipeline pipeline, String problem) {
-        return ShellScanner.createError(text, pipeline.getEnd(), problem);
+    private void checkPipeline(Pipeline pipeline, Context context) {
+        Command last = pipeline.getLastCommand();
+        if (pipeline.commands().size() > 1
+                && pipeline.commands().get(0).hasName("echo", "printf")
+                && NestedScript.readsScriptFromInput(last.words())) {
+            throw createError(last.end(), SCRIPT_ON_INPUT);
+        }
+        for (Command command : pipeline.commands()) {
+            checkBuiltin(command);
+            for (List<Statement> condition : command.conditions()) {
+                if (context != Context.IGNORED && functions.needsErrexit(condition)) {
+                    throw createError(condition.get(0).end(), "in a condition" + BLOCK_REMEDY);
+                }
+                checkBlock(condition, context == Context.IGNORED ? context : Context.CONDITION);
+            }
+            Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.REQUIRED : context;
+            command.bodies().forEach(body -> checkBlock(body, bodyContext));
+            command.substitutions().forEach(substitution -> checkSubstitution(substitution, context));
+            command.nestedScript().ifPresent(script -> checkNestedScript(command, script, context));
+        }
+    }
+
+    private void checkSubstitution(Substitution substitution, Context context) {
+        if (substitution.opener() == '>'
+                && context != Context.IGNORED
+                && !substitution.statements().stream().allMatch(Statement::ignoresFailure)
+                && !Statement.streamCommands(substitution.statements())
+                        .allMatch(command -> command.hasName("tee", "cat"))) {
+            throw createError(substitution.end(), "nothing waits for the status of '>(...)'; use a pipe or a file");
+        }
+        checkBlock(substitution.statements(), context);
+    }
+
+    private void checkBuiltin(Command command) {
+        List<String> arguments = command.getArguments();
+        if (command.kind() == Command.Kind.FUNCTION_DEFINITION) {
+            String name = Functions.getName(command);
+            if (RESERVED_NAMES.contains(name) || Command.isKnownProgram(name) || name.startsWith("mergeq_")) {
+                throw createError(
+                        command.start() + 1, "the function '" + name + "' hides a standard command; rename it");
+            }
+        } else if (command.hasComputedName()
+                && isOuterExpansion(command.words().get(Command.findNameIndex(command.words())))) {
+            throw createError(
+                    command.end(),
+                    "a script in a variable is not checked for failures; write its commands in single quotes, or run a"
+                            + " script file");
+        } else if (command.hasName("alias", "coproc", "disown", "enable", "select")) {
+            throw createError(command.end(), "'" + command.getName() + "' is not supported; run a script file instead");
+        } else if (command.hasName("wait", "kill", "exit", "exec", "trap")
+                && Command.findNameIndex(command.words()) > 0) {
+            throw createError(command.end(), "write '" + command.getName() + "' without 'command' or 'builtin'");
+        } else if (command.hasName("wait") && arguments.stream().anyMatch(word -> word.matches("-(?![nf-]$).*"))) {
+            throw createError(command.end(), "'wait' supports only the options -n and -f; write 'wait PID'");
+        } else if (command.hasName("trap")
+                && arguments.stream().anyMatch(word -> word.matches("(?i)(SIG)?USR[12]|1[02]"))) {
+            throw createError(command.end(), "SIGUSR1 and SIGUSR2 report failed substitutions; use another signal");
+        }
+    }
+
+    private void checkNestedScript(Command command, NestedScript script, Context context) {
+        boolean isOtherShell = script.startsShell() && script.kind() != NestedScript.Kind.BASH;
+        if (isOtherShell && context != Context.IGNORED && !script.isPortable()) {
+            throw createError(
+                    command.end(),
+                    "this shell would ignore some failures of its script; use only simple commands joined with '&&', use"
+                            + " 'bash -c' (and only the placeholder {} for xargs), or run a script file");
+        }
+        if (script.kind() == NestedScript.Kind.TRAP
+                && command.getArguments().stream().anyMatch("ERR"::equalsIgnoreCase)
+                && functions.mayExitWithZero(script.statements())) {
+            throw createError(command.end(), "this trap may exit with status 0; write 'exit 1', or remove the 'exit'");
+        }
+        if (!isOtherShell || context != Context.IGNORED) {
+            Context innerContext = script.kind() == NestedScript.Kind.EVAL && context != Context.REQUIRED
+                    ? context
+                    : Context.TOP_LEVEL;
+            ErrorFactory innerErrors = (offset, problem) -> createError(
+                    script.outerPositions()
+                            .get(Math.min(offset, script.text().length() - 1))
+                            .offset(),
+                    problem);
+            new AmbiguityCheck(script.text(), functions, endsJobs, innerErrors)
+                    .checkBlock(script.statements(), innerContext);
+        }
+    }
+
+    /** Returns whether the enclosing script supplies {@code word}, which this script's shell then parses as code. */
+    private boolean isOuterExpansion(Word word) {
+        return text.charAt(word.start()) == Word.EXPANSION;
+    }
+
+    private IllegalArgumentException createError(int offset, String problem) {
+        return errors.createError(offset, problem);
     }
 }

@@ -1,58 +1,60 @@
 package io.mergeq.config.shell;
 
-import io.mergeq.config.shell.Statement.Command;
+import io.mergeq.config.shell.Command.Kind;
 import io.mergeq.config.shell.Statement.Pipeline;
 import io.mergeq.config.shell.Statement.Substitution;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the statements of a Bash script, by recursive descent. */
+/** Parses a Bash script and the scripts nested in it, by recursive descent. */
 final class ShellParser {
-    private static final int MAX_DEPTH = 100;
-    private static final Pattern ASSIGNMENT = Pattern.compile("\\w+(\\[[^]]*])?\\+?=");
+    private static final Pattern ASSIGNMENT = Pattern.compile("\\w++(\\[[^]]*+])?\\+?=");
     private static final List<String> BLOCK_ENDS =
             List.of(")", "}", "then", "elif", "else", "fi", "do", "done", "esac", ";;", ";&");
 
+    private final String text;
     private final ShellScanner scanner;
-    private final List<Statement> allStatements = new ArrayList<>();
-    private final Set<String> functionsNeedingErrexit = new HashSet<>();
-    private int depth;
-    private boolean inCondition;
 
-    private ShellParser(String text) {
-        scanner = new ShellScanner(text, this::parseBlock);
+    /** The parts of the command that is being parsed. */
+    private static final class Parts {
+        final List<Word> words = new ArrayList<>();
+        final List<List<Statement>> conditions = new ArrayList<>();
+        final List<List<Statement>> bodies = new ArrayList<>();
     }
 
-    /** Returns the statements of {@code text} at every depth. Each follows the statements that it contains. */
+    private ShellParser(String text, int depth) {
+        this.text = text;
+        this.scanner = new ShellScanner(text, depth, this::parseBlock);
+    }
+
+    /** Returns the top-level statements of {@code text}, which ends with a line feed. */
     static List<Statement> parseScript(String text) {
-        ShellParser parser = new ShellParser(text);
-        parser.parseBlock();
+        return parseScript(text, 0);
+    }
+
+    private static List<Statement> parseScript(String text, int depth) {
+        ShellParser parser = new ShellParser(text, depth);
+        List<Statement> statements = parser.parseBlock();
         if (!parser.scanner.isAtEnd()) {
             throw parser.scanner.createSyntaxError("it closes a block that is not open");
         }
-        return parser.allStatements;
+        return statements;
     }
 
     private List<Statement> parseBlock() {
-        if (++depth > MAX_DEPTH) {
-            throw scanner.createSyntaxError("it is nested more than " + MAX_DEPTH + " levels deep");
-        }
         List<Statement> statements = new ArrayList<>();
         scanner.skipLineFeeds();
         while (!isAtBlockEnd()) {
             Statement statement = parseStatement();
             statements.add(statement);
-            allStatements.add(statement);
             boolean separated = statement.isBackground() || isAtBlockEnd() || scanner.acceptToken(";");
             if (!scanner.skipLineFeeds() && !separated) {
                 throw scanner.createSyntaxError("expected ';' or a line break");
             }
         }
-        depth--;
         return statements;
     }
 
@@ -68,7 +70,7 @@ final class ShellParser {
             String operator = acceptFirstToken("&&", "||", "&");
             operators.add(operator);
             if (operator.length() < 2) {
-                return new Statement(pipelines, operators, inCondition, scanner.getTokenEnd());
+                return new Statement(pipelines, operators, scanner.getTokenEnd());
             }
             scanner.skipLineFeeds();
         }
@@ -79,6 +81,9 @@ final class ShellParser {
         boolean negated = false;
         for (String prefix = acceptFirstToken("!", "time"); !prefix.isEmpty(); prefix = acceptFirstToken("!", "time")) {
             negated ^= prefix.equals("!");
+            if (prefix.equals("time")) {
+                scanner.acceptToken("-p");
+            }
         }
         List<Command> commands = new ArrayList<>(List.of(parseCommand()));
         while (!scanner.peekToken("||") && !acceptFirstToken("|&", "|").isEmpty()) {
@@ -89,95 +94,112 @@ final class ShellParser {
     }
 
     private Command parseCommand() {
+        scanner.increaseDepth();
         int start = scanner.findTokenStart();
         List<Substitution> outerSubstitutions = scanner.takeSubstitutions();
-        List<String> words = new ArrayList<>();
-        boolean needsErrexit = parseWordsOrBlocks(words);
+        int hereDocumentCount = scanner.getHereDocumentCount();
+        Parts parts = new Parts();
+        Kind kind = parseWordsOrBlocks(parts);
         while (scanner.acceptRedirection()) {}
         if (scanner.getTokenEnd() <= start) {
             throw scanner.createSyntaxError("expected a command");
         }
-        Command command = new Command(start, scanner.getTokenEnd(), words, scanner.takeSubstitutions(), needsErrexit);
+        if (scanner.getHereDocumentCount() > hereDocumentCount && NestedScript.readsScriptFromInput(parts.words)) {
+            throw ShellScanner.createError(text, start + 1, AmbiguityCheck.SCRIPT_ON_INPUT);
+        }
+        Optional<NestedScript> nestedScript = kind == Kind.SIMPLE
+                ? NestedScript.findScript(parts.words, nestedText -> parseScript(nestedText, scanner.getDepth()))
+                : Optional.empty();
+        Command command = new Command(
+                kind,
+                start,
+                scanner.getTokenEnd(),
+                parts.words,
+                scanner.takeSubstitutions(),
+                parts.conditions,
+                parts.bodies,
+                nestedScript);
         scanner.restoreSubstitutions(outerSubstitutions);
+        scanner.decreaseDepth();
         return command;
     }
 
-    /** Fills {@link Command#words}, and returns {@link Command#needsErrexit}. */
-    private boolean parseWordsOrBlocks(List<String> words) {
+    private Kind parseWordsOrBlocks(Parts parts) {
         if (scanner.peekToken("((")) {
-            words.add("((");
             scanner.skipArithmetic();
-            return false;
+            return Kind.EXPRESSION;
         }
         String keyword = acceptFirstToken("(", "{", "[[", "if", "while", "until", "for", "case", "function");
-        if (keyword.isEmpty()) {
-            return parseSimpleCommand(words);
-        }
-        boolean endless = keyword.equals("while") && (scanner.peekToken("true") || scanner.peekToken(":"));
-        words.add(endless ? Command.ENDLESS_LOOP : keyword);
         return switch (keyword) {
-            case "(" -> parseBody(")");
-            case "{" -> parseBody("}");
-            case "if" -> parseIf();
-            case "case" -> parseCase();
-            case "function" -> parseFunction(scanner.requireWord());
+            case "" -> parseSimpleCommand(parts);
+            case "(" -> {
+                parseBody(parts, ")");
+                yield Kind.SUBSHELL;
+            }
+            case "{" -> parseBody(parts, "}");
+            case "if" -> parseIf(parts);
+            case "case" -> parseCase(parts);
+            case "function" -> {
+                parts.words.add(scanner.requireWord());
+                yield parseFunction(parts);
+            }
             case "[[" -> {
                 scanner.skipConditionalExpression();
-                yield false;
+                yield Kind.EXPRESSION;
             }
-            default -> parseLoop(keyword);
+            default -> parseLoop(parts, keyword);
         };
     }
 
-    private boolean parseSimpleCommand(List<String> words) {
+    private Kind parseSimpleCommand(Parts parts) {
         while (true) {
             if (scanner.acceptRedirection()) {
                 continue;
             }
             if (!scanner.peekWord()) {
-                if (words.size() == 1 && scanner.peekToken("(")) {
-                    return parseFunction(words.remove(0));
-                }
-                return !words.isEmpty() && functionsNeedingErrexit.contains(words.get(0));
+                return parts.words.size() == 1 && scanner.peekToken("(") ? parseFunction(parts) : Kind.SIMPLE;
             }
-            String word = scanner.requireWord();
-            if (!words.isEmpty() || !ASSIGNMENT.matcher(word).lookingAt()) {
-                words.add(word);
+            Word word = scanner.requireWord();
+            if (!parts.words.isEmpty()
+                    || !ASSIGNMENT
+                            .matcher(text)
+                            .region(word.start(), scanner.getTokenEnd())
+                            .lookingAt()) {
+                parts.words.add(word);
             }
         }
     }
 
-    private boolean parseFunction(String name) {
+    private Kind parseFunction(Parts parts) {
         if (scanner.acceptToken("(")) {
             scanner.requireToken(")");
         }
         scanner.skipLineFeeds();
-        if (parseCommand().needsErrexit()) {
-            functionsNeedingErrexit.add(name);
-        }
-        return false;
+        Command body = parseCommand();
+        Pipeline pipeline = new Pipeline(body.start(), false, List.of(body));
+        parts.bodies.add(List.of(new Statement(List.of(pipeline), List.of(""), body.end())));
+        return Kind.FUNCTION_DEFINITION;
     }
 
-    private boolean parseBody(String closer) {
-        boolean needsErrexit = needsErrexit(parseBlock(), false);
+    private Kind parseBody(Parts parts, String closer) {
+        parts.bodies.add(parseBlock());
         scanner.requireToken(closer);
-        return needsErrexit;
+        return Kind.BLOCK;
     }
 
-    private boolean parseIf() {
-        boolean needsErrexit = false;
+    private Kind parseIf(Parts parts) {
         do {
-            parseCondition();
+            parts.conditions.add(parseBlock());
             scanner.requireToken("then");
-            needsErrexit |= needsErrexit(parseBlock(), false);
+            parts.bodies.add(parseBlock());
         } while (scanner.acceptToken("elif"));
         scanner.acceptToken("else");
-        return parseBody("fi") || needsErrexit;
+        return parseBody(parts, "fi");
     }
 
-    private boolean parseLoop(String keyword) {
+    private Kind parseLoop(Parts parts, String keyword) {
         if (!keyword.equals("for")) {
-            parseCondition();
+            parts.conditions.add(parseBlock());
         } else {
             if (scanner.peekToken("((")) {
                 scanner.skipArithmetic();
@@ -189,42 +211,25 @@ final class ShellParser {
             scanner.skipLineFeeds();
         }
         scanner.requireToken("do");
-        boolean needsErrexit = needsErrexit(parseBlock(), true);
-        scanner.requireToken("done");
-        return needsErrexit;
+        parseBody(parts, "done");
+        return Kind.LOOP;
     }
 
-    private boolean parseCase() {
+    private Kind parseCase(Parts parts) {
         scanner.requireWord();
         scanner.skipLineFeeds();
         scanner.requireToken("in");
-        boolean needsErrexit = false;
+        boolean fallsThrough = false;
         for (scanner.skipLineFeeds(); !scanner.acceptToken("esac"); scanner.skipLineFeeds()) {
             scanner.acceptToken("(");
             do {
                 scanner.requireWord();
             } while (scanner.acceptToken("|"));
             scanner.requireToken(")");
-            needsErrexit |= needsErrexit(parseBlock(), false);
-            acceptFirstToken(";;&", ";;", ";&");
+            parts.bodies.add(parseBlock());
+            fallsThrough |= acceptFirstToken(";;&", ";;", ";&").endsWith("&");
         }
-        return needsErrexit;
-    }
-
-    private void parseCondition() {
-        boolean outerInCondition = inCondition;
-        inCondition = true;
-        parseBlock();
-        inCondition = outerInCondition;
-    }
-
-    /** Returns whether, without {@code set -e}, a later statement or iteration of {@code block} could hide a failure. */
-    private static boolean needsErrexit(List<Statement> block, boolean loop) {
-        return block.stream().anyMatch(statement -> {
-            Command command = statement.getLastPipeline().getLastCommand();
-            boolean followed = loop || !statement.equals(block.get(block.size() - 1));
-            return command.needsErrexit() || (followed && !statement.operators().contains("||") && !command.isFilter());
-        });
+        return fallsThrough ? Kind.LOOP : Kind.BLOCK;
     }
 
     /** Reads the first of {@code tokens} that is next, and returns it or the empty string. */

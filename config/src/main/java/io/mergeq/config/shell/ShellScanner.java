@@ -2,7 +2,9 @@ package io.mergeq.config.shell;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -14,7 +16,12 @@ final class ShellScanner {
     private static final Pattern BLANKS = Pattern.compile("(?:[ \t]|\\\\\n)*+(?:#[^\n]*)?");
     private static final Pattern REDIRECTION = Pattern.compile("\\d*(?:<<[<-]?|[<>]&|<>|>[>|]|[<>](?!\\())|&>>?");
     private static final Pattern SINGLE_QUOTED = Pattern.compile("'[^']*'|\\$'(?:[^'\\\\]|\\\\(?s:.))*+'");
-    private static final Pattern ESCAPED_BACKQUOTES = Pattern.compile("`[^`\\\\]*+(?:\\\\(?s:.)[^`\\\\]*+)++`");
+    private static final Pattern BACKQUOTED = Pattern.compile("`(?:[^`\\\\]|\\\\[^$`\\\\\"])*+`");
+
+    /** Bounds the recursion of the parser and of everything that traverses its result. */
+    private static final int MAX_DEPTH = 32;
+
+    private static final int MAX_QUOTED_LINE_LENGTH = 300;
 
     private final String text;
     private final Supplier<List<Statement>> statementParser;
@@ -23,6 +30,9 @@ final class ShellScanner {
     private Queue<HereDocument> hereDocuments = new ArrayDeque<>();
 
     private List<Statement.Substitution> substitutions = new ArrayList<>();
+    private final Map<Integer, Integer> expansionEnds = new HashMap<>();
+    private int depth;
+    private int hereDocumentCount;
     private int offset;
     private int tokenEnd;
     private boolean inBackquotes;
@@ -31,7 +41,8 @@ final class ShellScanner {
     private record HereDocument(Pattern end, boolean expands, List<Statement.Substitution> commandSubstitutions) {}
 
     /** {@code text} ends with a line feed. {@code statementParser} reads the content of a substitution from this scanner. */
-    ShellScanner(String text, Supplier<List<Statement>> statementParser) {
+    ShellScanner(String text, int depth, Supplier<List<Statement>> statementParser) {
+        this.depth = depth;
         this.text = text;
         this.statementParser = statementParser;
     }
@@ -39,7 +50,11 @@ final class ShellScanner {
     static IllegalArgumentException createError(String text, int offset, String problem) {
         int lineStart = text.lastIndexOf('\n', Math.min(offset, text.length() - 1) - 1) + 1;
         long lineNumber = text.substring(0, lineStart).lines().count() + 1;
-        String line = text.substring(lineStart, text.indexOf('\n', lineStart)).strip();
+        String line =
+                text.substring(lineStart, text.indexOf('\n', lineStart)).strip().replace("" + Word.EXPANSION, "$...");
+        if (line.length() > MAX_QUOTED_LINE_LENGTH) {
+            line = line.substring(0, MAX_QUOTED_LINE_LENGTH) + "...";
+        }
         return new IllegalArgumentException("line " + lineNumber + " of the command, '" + line + "': " + problem);
     }
 
@@ -51,6 +66,25 @@ final class ShellScanner {
     int findTokenStart() {
         skipMatch(BLANKS);
         return offset;
+    }
+
+    int getDepth() {
+        return depth;
+    }
+
+    void increaseDepth() {
+        if (++depth > MAX_DEPTH) {
+            throw createSyntaxError("it is nested more than " + MAX_DEPTH + " levels deep");
+        }
+    }
+
+    void decreaseDepth() {
+        depth--;
+    }
+
+    /** Returns the number of here-documents and here-strings that have been started. */
+    int getHereDocumentCount() {
+        return hereDocumentCount;
     }
 
     int getTokenEnd() {
@@ -98,7 +132,7 @@ final class ShellScanner {
 
     private void readHereDocument(HereDocument document) {
         Matcher end = document.end.matcher(text);
-        if (!end.find(offset)) {
+        if (offset >= text.length() || !end.find(offset)) {
             throw createSyntaxError("the here-document has no closing delimiter");
         }
         int outerTokenEnd = tokenEnd;
@@ -106,6 +140,9 @@ final class ShellScanner {
         substitutions = document.commandSubstitutions;
         while (document.expands && offset < end.start()) {
             skipExpansionOrCharacter();
+        }
+        if (offset > end.start()) {
+            throw createSyntaxError("an expansion or a backslash extends past the end of the here-document");
         }
         substitutions = outerSubstitutions;
         tokenEnd = outerTokenEnd;
@@ -118,7 +155,8 @@ final class ShellScanner {
             return false;
         }
         String operator = text.substring(start, offset);
-        String word = requireWord();
+        String word = text.substring(requireWord().start(), offset);
+        hereDocumentCount += operator.contains("<<") ? 1 : 0;
         if (operator.matches("\\d*<<-?")) {
             String delimiter = word.replaceAll("['\"\\\\]", "");
             String end = "(?md)^" + (operator.endsWith("-") ? "\t*" : "") + Pattern.quote(delimiter) + "\n";
@@ -131,7 +169,7 @@ final class ShellScanner {
         return !endsWord(findTokenStart());
     }
 
-    String requireWord() {
+    Word requireWord() {
         if (!peekWord()) {
             throw createSyntaxError("expected a word");
         }
@@ -147,13 +185,13 @@ final class ShellScanner {
             }
         }
         tokenEnd = offset;
-        return text.substring(start, offset);
+        return Word.decodeWord(text, start, offset, expansionEnds);
     }
 
     /** Skips an arithmetic expression in double parentheses. */
     void skipArithmetic() {
         findTokenStart();
-        skipNested('(', ')');
+        skipDoubleParentheses();
         tokenEnd = offset;
     }
 
@@ -193,8 +231,12 @@ final class ShellScanner {
     /** Skips a quotation, an expansion or one character, and returns whether it was a character. */
     private boolean skipWordPart() {
         if (text.startsWith("'", offset) || text.startsWith("$'", offset)) {
+            int start = offset;
             if (!skipMatch(SINGLE_QUOTED)) {
                 throw createSyntaxError("the single quote is not closed");
+            }
+            if (text.charAt(start) == '$') {
+                expansionEnds.put(start, offset);
             }
             return false;
         }
@@ -209,37 +251,62 @@ final class ShellScanner {
     }
 
     private boolean skipExpansionOrCharacter() {
+        int start = offset;
         if (text.startsWith("$((", offset)) {
             offset++;
-            skipNested('(', ')');
+            skipDoubleParentheses();
         } else if (text.startsWith("${", offset)) {
             offset++;
             skipNested('{', '}');
         } else if (text.startsWith("$(", offset)) {
             readSubstitution(2, ")");
         } else if (text.charAt(offset) == '`') {
-            // Bash removes backslashes before it parses the content, so offsets in such content have another meaning.
-            if (!skipMatch(ESCAPED_BACKQUOTES)) {
-                readSubstitution(1, "`");
-            }
+            readBackquotes();
         } else {
-            offset += text.charAt(offset) == '\\' ? 2 : 1;
+            offset += text.charAt(offset) == '\\' || text.startsWith("$$", offset) ? 2 : 1;
             return true;
         }
+        expansionEnds.put(start, offset);
         return false;
     }
 
+    /** Bash ends the content at the next backquote and removes some backslashes from it, both before it parses it. */
+    private void readBackquotes() {
+        Matcher matcher = BACKQUOTED.matcher(text).region(offset, text.length());
+        if (matcher.lookingAt()) {
+            readSubstitution(1, "`");
+            if (offset == matcher.end()) {
+                return;
+            }
+        }
+        throw createError(
+                text, offset, "these backquotes are not closed, or have nested quoting; write $(...) instead");
+    }
+
+    /** Bash takes double parentheses that do not close together for two subshells. */
+    private void skipDoubleParentheses() {
+        offset++;
+        skipNested('(', ')');
+        if (!text.startsWith(")", offset)) {
+            throw createSyntaxError("expected '))', or a space between the parentheses of two subshells");
+        }
+        offset++;
+    }
+
     private void skipNested(char opener, char closer) {
-        int depth = 0;
+        increaseDepth();
+        int openCount = 0;
         do {
             requireMoreText(String.valueOf(closer));
             char character = text.charAt(offset);
-            depth += character == opener ? 1 : character == closer ? -1 : 0;
+            openCount += character == opener ? 1 : character == closer ? -1 : 0;
             skipWordPart();
-        } while (depth > 0);
+        } while (openCount > 0);
+        decreaseDepth();
     }
 
     private void readSubstitution(int openerLength, String closer) {
+        increaseDepth();
         boolean outerInBackquotes = inBackquotes;
         inBackquotes = closer.equals("`");
         offset += openerLength;
@@ -248,9 +315,10 @@ final class ShellScanner {
         if (!text.startsWith(closer, findTokenStart())) {
             throw createSyntaxError("expected '" + closer + "'");
         }
-        substitutions.add(new Statement.Substitution(start, text.substring(start, offset), statements));
+        substitutions.add(new Statement.Substitution(text.charAt(start - openerLength), start, offset, statements));
         inBackquotes = outerInBackquotes;
-        offset++;
+        expansionEnds.put(start - openerLength, ++offset);
+        decreaseDepth();
     }
 
     private void requireMoreText(String closer) {

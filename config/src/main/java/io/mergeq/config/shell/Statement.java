@@ -1,16 +1,14 @@
 package io.mergeq.config.shell;
 
 import java.util.List;
-import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Pipelines that are joined by {@code &&} and {@code ||}. Every {@code start} and {@code end} is an offset in the script.
  *
  * @param operators the operator after each element of {@code pipelines}; after the last, {@code &} or the empty string
- * @param condition whether it is part of the condition of an {@code if}, {@code while} or {@code until}
  */
-record Statement(List<Pipeline> pipelines, List<String> operators, boolean condition, int end) {
+record Statement(List<Pipeline> pipelines, List<String> operators, int end) {
     /** Commands that are joined by {@code |}. */
     record Pipeline(int start, boolean negated, List<Command> commands) {
         Command getLastCommand() {
@@ -25,51 +23,32 @@ record Statement(List<Pipeline> pipelines, List<String> operators, boolean condi
             return getLastCommand().isPredicate();
         }
 
-        /** Returns whether {@code grep} decides its status although an earlier command can fail too. */
+        /** Returns whether a predicate such as {@code grep} decides its status although an earlier command can fail too. */
         boolean searchesCommandOutput() {
-            return getLastCommand().isGrep() && !commands.stream().allMatch(Command::isFilter);
+            return isPredicate()
+                    && !commands.subList(0, commands.size() - 1).stream().allMatch(Command::isFilter);
         }
     }
 
-    /** The statements in {@code $(...)}, backquotes or {@code <(...)}. */
-    record Substitution(int start, String text, List<Statement> statements) {}
-
-    /**
-     * A simple or compound command.
-     *
-     * @param words the name and the arguments, without assignments and redirections; of a compound command, its keyword
-     * @param needsErrexit whether only {@code set -e} ends it after a failure, because it runs further statements
-     */
-    record Command(int start, int end, List<String> words, List<Substitution> substitutions, boolean needsErrexit) {
-        /** The name of a {@code while true} loop. */
-        static final String ENDLESS_LOOP = "while true";
-
-        private static final Pattern GREP = Pattern.compile("[efz]?grep|rg");
-        private static final Set<String> PREDICATES = Set.of("[", "[[", "((", "test", "which", "type", "hash");
-        private static final Pattern FILTER = Pattern.compile(
-                "yes|seq|echo|printf|cat|tail|head|tr|cut|sed|fold|base64|od|hexdump|xxd|" + ENDLESS_LOOP);
-
-        String getName() {
-            return words.isEmpty() ? "" : words.get(0).substring(words.get(0).lastIndexOf('/') + 1);
+    /** The statements in {@code $(...)}, backquotes, {@code <(...)} or {@code >(...)}. The range excludes the brackets. */
+    record Substitution(char opener, int start, int end, List<Statement> statements) {
+        boolean isProcessSubstitution() {
+            return opener == '<' || opener == '>';
         }
+    }
 
-        boolean isGrep() {
-            return GREP.matcher(getName()).matches() || startsWith("git", "grep");
-        }
+    /** Returns the commands of {@code block}, without those inside them. */
+    static Stream<Command> streamCommands(List<Statement> block) {
+        return block.stream()
+                .flatMap(statement -> statement.pipelines.stream())
+                .flatMap(pipeline -> pipeline.commands.stream());
+    }
 
-        /** Returns whether a status other than 0 means "false" and not "failed". */
-        boolean isPredicate() {
-            return isGrep() || PREDICATES.contains(getName()) || startsWith("command", "-v");
-        }
-
-        /** Returns whether it only generates or transforms text, perhaps without end, so that stopping it loses no result. */
-        boolean isFilter() {
-            return isGrep() || FILTER.matcher(getName()).matches();
-        }
-
-        private boolean startsWith(String name, String argument) {
-            return getName().equals(name) && words.size() > 1 && words.get(1).equals(argument);
-        }
+    /** Returns the commands of {@code block} at every depth, including those of nested scripts. */
+    static Stream<Command> streamAllCommands(List<Statement> block) {
+        return streamCommands(block)
+                .flatMap(command -> Stream.concat(
+                        Stream.of(command), command.streamBlocks().flatMap(Statement::streamAllCommands)));
     }
 
     Pipeline getLastPipeline() {
@@ -77,11 +56,28 @@ record Statement(List<Pipeline> pipelines, List<String> operators, boolean condi
     }
 
     boolean isBackground() {
-        return operators.contains("&");
+        return operators.get(operators.size() - 1).equals("&");
     }
 
     /** Returns the index of the first pipeline whose failure no {@code ||} handles. */
     int findFirstUnhandledIndex() {
         return operators.lastIndexOf("||") + 1;
+    }
+
+    /** Returns the index of the first unhandled pipeline that is not a leading condition, as in {@code [ -f x ] && make}. */
+    int findFirstRequiredIndex() {
+        int index = findFirstUnhandledIndex();
+        while (index < pipelines.size() - 1 && pipelines.get(index).isPredicate()) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns whether it ends in {@code || true}. */
+    boolean ignoresFailure() {
+        return pipelines.size() > 1
+                && operators.get(pipelines.size() - 2).equals("||")
+                && getLastPipeline().commands.size() == 1
+                && getLastPipeline().getLastCommand().hasName("true", ":");
     }
 }

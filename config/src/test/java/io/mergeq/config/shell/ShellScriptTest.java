@@ -66,13 +66,41 @@ class ShellScriptTest {
                 "bash -c 'false; true'",
                 "bash -c 'false; true' || exit 1",
                 "bash -o nounset -xc 'failing=1; (exit $failing) | cat' name",
-                "program=false; bash -c \"$program && true; true\"",
+                "status=1; bash -c \"(exit $status) && true; true\"",
                 "bash -c \"echo \\$(false)\"",
                 "bash -c 'eval \"false && true; true\"'",
                 "cat <<END\n$(false)\nEND\ntrue",
                 "cat <<A <<-B | cat\nit's\nA\n\t\"`false`\n\tB",
                 "false & job=$!\nwait $job",
-                "false & sleep 0.1; true & wait"
+                "false & sleep 0.1; true & wait",
+                "false & a=$!; true & wait $a $!",
+                "false & a=$!; true & pids=($a $!); wait \"${pids[@]}\"",
+                "sh -c 'sleep 0.1; exit 1' & true & wait $(jobs -p)",
+                "false & true & sleep 0.2; wait %1 %2",
+                "false & wait --",
+                "false & true & sleep 0.2; wait -n; wait -n",
+                "false & sleep 0.5; kill $! || true",
+                "sleep 60 & server=$!; trap 'kill $server' EXIT; false",
+                "false & true & wait $!; exec true",
+                "false & true & wait $!; exit 0",
+                "for name in $(false | grep -v slow); do true; done",
+                "exec echo $(false)",
+                "echo `false | sed 's/\\.py$/.sh/'`",
+                "echo $(cat /nonexistent 2>/dev/null)",
+                "echo $(</nonexistent)",
+                "echo $(exec false)",
+                "echo $(false) || exit 1",
+                "echo \"$(false; true)\" | cat",
+                "echo a | while true; do read -r line || break; false; done | cat",
+                "(false; true) && echo done & wait",
+                "sh -c 'false; true'",
+                "/bin/sh -c \"false | cat\"",
+                "eval false '&&' true\\; true",
+                "trap 'false && true' EXIT; true",
+                "finish() { true; exit $?; }; trap finish EXIT; false",
+                "while read -r line; do true; done </nonexistent; true",
+                "! grep -q a /nonexistent; true",
+                "! cat /nonexistent | grep -q a; true"
             })
     void failsIfAnyLineFails(String command) throws Exception {
         assertThat(runCommand(command)).isEqualTo(1);
@@ -114,29 +142,63 @@ class ShellScriptTest {
                 "function check { true; }; time check && true &>/dev/null",
                 "for ((i = 0; i < 2; i++)); do until true; do false; done; done",
                 "for name in $(echo a | grep b); do false; done",
-                "echo $(cat /nonexistent 2>/dev/null) $(</dev/null) $(false || true)",
+                "echo $(</dev/null) $(false || true)",
                 "set +e; echo $(false)",
                 "(cd / && true) || exit 1; { false; true; } || true",
                 "eval 'value=1 && cd /' && test $PWD$value = /1",
                 "eval \"$(echo value=1)\"; test $value = 1; eval ''",
                 "bash -c 'yes | head -1 # comment'",
                 "test \"$(bash -c \"echo \\\"a  \\$0\\\" | cat\" b)\" = 'a  b'",
-                "if bash -c 'false; true'; then true; else false; fi",
+                "if bash -c 'false; true'; then false; fi",
                 "cat <<'END'\n$(false) $(\nEND",
                 "cat <<END || true\n$(false)\nEND",
                 "grep -qxF 'a $(false)' <<END\n$(echo a | cat) \\$(false)\nEND",
-                "false && false & true",
+                "false && false || true & true",
                 "set -u; wait; true &\n(wait); wait $!; wait",
-                "sleep 60 & kill $!; wait"
+                "sleep 60 & kill $!; wait",
+                "sleep 60 & trap \"kill $!\" EXIT",
+                "sleep 60 & trap 'kill -s KILL $(jobs -p)' EXIT; exit",
+                "sleep 60 & kill -9 %1; wait",
+                "trap '[ -f /absent ] && false # comment' EXIT",
+                "true & true & sleep 0.2; wait %1 %2",
+                "sleep 60 & kill -SIGTERM -- $!",
+                "IFS=; set -u; true & true & wait -n; wait",
+                "test \"$(trap 'echo a $?' EXIT; (true & wait); true & wait)\" = 'a 0'",
+                "trap 'exit 1' EXIT; trap - EXIT; true & wait",
+                "trap 'echo failed; exit 1' ERR; true",
+                "echo $(test -d /absent && false) $(command -v absent-program) $([[ a = b ]])",
+                "test \"$(i=0; ((i += 1)); echo $i)\" = 1",
+                "until [ -z \"$(false)\" ]; do false; done",
+                "head -n 1 <(yes); diff <(passing) <(seq 100000)",
+                "exec > >(tee /dev/null) 2>&1; true & wait",
+                "! grep -q a /dev/null; ! echo a | grep b",
+                "f() { echo a; true && true; }; f || exit 1",
+                "for i in 1 2; do true || exit; done || exit 1",
+                "echo a | xargs -I{} sh -c 'true; test {} = a'",
+                "dash -ec 'true; true && true' || true"
             })
     void passesIfFailureIsHandled(String command) throws Exception {
         assertThat(runCommand(command)).isZero();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(exit 75) | head", "(exit 75) && true\ntrue", "value=$(exit 75)"})
+    @ValueSource(
+            strings = {
+                "(exit 75) | head",
+                "(exit 75) && true\ntrue",
+                "value=$(exit 75)",
+                "echo $(exit 75)",
+                "(exit 75) & true & wait"
+            })
     void keepsExitStatus(String command) throws Exception {
         assertThat(runCommand(command)).isEqualTo(75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PIPE", "TERM"})
+    void failsIfAJobDiesOfASignalFromElsewhere(String signal) throws Exception {
+        assertThat(runCommand("sh -c 'kill -" + signal + " $$' & wait")).isGreaterThan(128);
+        assertThat(runCommand("echo $(sh -c 'kill -" + signal + " $$')")).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -146,6 +208,22 @@ class ShellScriptTest {
             for i in 1 2; do make test && break; done @ if COMMAND; then break; fi
             { make a; make b; } || exit 1 @ join its commands with '&&'
             f() { make a; make b; }; f || exit 1 @ join its commands with '&&'
+            for t in a b; do sh $t | tail; done || exit 1 @ before '||'
+            x=$(make a; make b) || exit 1 @ before '||'
+            eval 'make a; make b' || exit 1 @ before '||'
+            f() { g; }; g() { make a; make b; }; f || exit 1 @ before '||'
+            f() { make a; make b; }; if ! f; then exit 1; fi @ in a condition
+            bash -c "$script" @ a script in a variable
+            eval $script @ a script in a variable
+            make test & sleep 1 @ nothing waits
+            make > >(sh check.sh) @ use a pipe
+            docker run image sh -c 'make a; make b' @ this shell would ignore
+            bash <<<'make a; make b' @ standard input
+            echo 'make a; make b' | sh @ standard input
+            trap 'echo failed; exit' ERR @ may exit with status 0
+            test() { make; }; test && make b @ rename it
+            echo `echo \\`make\\`` @ write $(...)
+            echo $((make) | cat) @ two subshells
             make 'test @ the single quote is not closed
             make | | cat @ expected a command
             make; fi @ closes a block that is not open

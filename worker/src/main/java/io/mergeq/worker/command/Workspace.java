@@ -65,6 +65,8 @@ final class Workspace {
 
     List<String> createSandboxPrefix() throws IOException {
         List<Path> readablePaths = new ArrayList<>(checkout.listObjectDirectories());
+        // Bash reads its script incrementally, so a change could otherwise remove the remaining lines.
+        readablePaths.add(getScriptFile());
         List<Path> writablePaths = new ArrayList<>(List.of(getCheckoutDirectory(), getBuildDirectory()));
         if (compilerStorage != null) {
             readablePaths.addAll(compilerStorage.importDirectories());

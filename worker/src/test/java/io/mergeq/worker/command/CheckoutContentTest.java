@@ -99,6 +99,13 @@ class CheckoutContentTest {
     }
 
     @Test
+    void buildCannotRemoveTheRemainingLinesOfItsCommand() throws IOException {
+        try (ExecutorFixture fixture = createFixture("(: >\"$0\") || true\nfalse")) {
+            assertThat(runBuild(fixture)).endsWith("exited with status 1\n");
+        }
+    }
+
+    @Test
     void buildsAllTargetsIfHeadModifiesOtherPathsThanAtSubmission() throws IOException {
         GitChange change = remote.createBranch("a", Map.of("a", "1", "b", "2"));
         try (ExecutorFixture fixture = createFixture("head -1 \"$MERGEQ_TARGETS_FILE\"")) {

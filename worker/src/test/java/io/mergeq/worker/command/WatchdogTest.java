@@ -45,8 +45,9 @@ class WatchdogTest {
         remote = new TestRemote(directory);
         mainline = remote.resolveRevision(TestRemote.MAINLINE);
         sleepCommand = "sleep 300." + Integer.toUnsignedString(directory.hashCode());
-        spawnCommand = "SLEEP & bash -c 'set -m; SLEEP &'; (cd /; env -i setsid SLEEP >/dev/null 2>&1 &); "
-                .replace("SLEEP", sleepCommand);
+        spawnCommand =
+                "SLEEP || : & bash -c 'set -m; SLEEP || : &'; (cd /; env -i setsid SLEEP >/dev/null 2>&1 || : &); "
+                        .replace("SLEEP", sleepCommand);
     }
 
     @AfterEach

@@ -1,0 +1,123 @@
+package io.mergeq.config.shell;
+
+import io.mergeq.config.shell.Statement.Substitution;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * A simple or compound command.
+ *
+ * @param words the name and the arguments, without assignments and redirections; of a function definition, its name
+ * @param conditions the conditions of an {@code if}, {@code while} or {@code until}
+ * @param bodies the other blocks of a compound command
+ */
+record Command(
+        Kind kind,
+        int start,
+        int end,
+        List<Word> words,
+        List<Substitution> substitutions,
+        List<List<Statement>> conditions,
+        List<List<Statement>> bodies,
+        Optional<NestedScript> nestedScript) {
+    private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep", "zgrep", "rg");
+    private static final Set<String> PREDICATES = Set.of("[", "test", "which", "type", "hash");
+    private static final Set<String> FILTERS = Set.of(
+            "yes", "seq", "echo", "printf", "cat", "tail", "head", "tr", "cut", "sed", "fold", "base64", "od",
+            "hexdump", "xxd");
+    private static final Pattern SYSTEM_DIRECTORY = Pattern.compile("^(/usr(/local)?)?/bin/");
+
+    enum Kind {
+        SIMPLE,
+
+        /** {@code [[ ]]} or {@code (( ))}. */
+        EXPRESSION,
+
+        /** A command that runs at most one of its bodies, once. */
+        BLOCK,
+
+        SUBSHELL,
+
+        /** A loop, or a {@code case} that can run several bodies. */
+        LOOP,
+
+        FUNCTION_DEFINITION
+    }
+
+    /** Returns whether this class assumes that {@code name} is the standard program. */
+    static boolean isKnownProgram(String name) {
+        return GREPS.contains(name) || PREDICATES.contains(name) || FILTERS.contains(name);
+    }
+
+    /** Removes only a system directory, because {@code ./test} is not the standard program. */
+    static String getProgramName(Word word) {
+        return SYSTEM_DIRECTORY.matcher(word.value()).replaceFirst("");
+    }
+
+    /** Returns the index of the word that names what runs, after any {@code command} or {@code builtin}. */
+    static int findNameIndex(List<Word> words) {
+        int index = 0;
+        while (index < words.size() - 1
+                && Set.of("command", "builtin").contains(words.get(index).value())
+                && !words.get(index + 1).value().startsWith("-")) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns the name of a simple command, or the empty string. */
+    String getName() {
+        return kind != Kind.SIMPLE || words.isEmpty() ? "" : getProgramName(words.get(findNameIndex(words)));
+    }
+
+    boolean hasName(String... names) {
+        return List.of(names).contains(getName());
+    }
+
+    List<String> getArguments() {
+        return words.stream().skip(findNameIndex(words) + 1L).map(Word::value).toList();
+    }
+
+    boolean hasComputedName() {
+        return !getName().isEmpty() && words.get(findNameIndex(words)).isComputed();
+    }
+
+    boolean isGrep() {
+        return GREPS.contains(getName()) || startsWith("git", "grep");
+    }
+
+    /** Returns whether the status 1 means "false" and not "failed". */
+    boolean isPredicate() {
+        return kind == Kind.EXPRESSION || isGrep() || PREDICATES.contains(getName()) || startsWith("command", "-v");
+    }
+
+    /** Returns whether SIGPIPE may end it, because it only generates or transforms text, or has no other end. */
+    boolean isFilter() {
+        return isGrep() || FILTERS.contains(getName()) || isEndlessLoop();
+    }
+
+    /** Returns every block that is directly inside it. */
+    Stream<List<Statement>> streamBlocks() {
+        return Stream.of(
+                        conditions.stream(),
+                        bodies.stream(),
+                        substitutions.stream().map(Substitution::statements),
+                        nestedScript.stream().map(NestedScript::statements))
+                .flatMap(blocks -> blocks);
+    }
+
+    private boolean isEndlessLoop() {
+        return kind == Kind.LOOP
+                && !conditions.isEmpty()
+                && Statement.streamCommands(conditions.get(0)).allMatch(command -> command.hasName("true", ":"))
+                && Statement.streamAllCommands(bodies.get(0))
+                        .noneMatch(command -> command.hasName("break", "exit", "return"));
+    }
+
+    private boolean startsWith(String name, String argument) {
+        return hasName(name) && getArguments().indexOf(argument) == 0;
+    }
+}

@@ -1,0 +1,236 @@
+package io.mergeq.config.shell;
+
+import io.mergeq.config.shell.Statement.Pipeline;
+import io.mergeq.config.shell.Statement.Substitution;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Inserts calls of the {@link Prelude}'s functions into a script. It adds no line, so the line numbers in Bash's messages
+ * stay right. It puts no {@code ||} after a block that needs {@code set -e}, because that turns the option off.
+ */
+final class ScriptEditor {
+    private static final String REPEAT_STATUS = "; mergeq_return $?";
+
+    private final Map<Integer, String> prefixesByOffset = new HashMap<>();
+    private final Map<Integer, String> suffixesByOffset = new HashMap<>();
+    private final String text;
+    private final Functions functions;
+    private int insertedLength;
+
+    /**
+     * Where a block is.
+     *
+     * @param reportsSubstitutions false before {@code || true}, and in the condition of a loop, which may poll
+     * @param allowsFalse whether it is in a substitution that supplies arguments, where a predicate may be false
+     */
+    private record Context(boolean isCondition, boolean reportsSubstitutions, boolean allowsFalse) {
+        static final Context DEFAULT = new Context(false, true, false);
+    }
+
+    private ScriptEditor(String text, Functions functions) {
+        this.text = text;
+        this.functions = functions;
+    }
+
+    static String editScript(String text, List<Statement> statements, Functions functions) {
+        ScriptEditor editor = new ScriptEditor(text, functions);
+        editor.editBlock(statements, Context.DEFAULT);
+        StringBuilder result = new StringBuilder(Prelude.TEXT);
+        for (int offset = 0; offset < text.length(); offset++) {
+            result.append(editor.getInsertion(offset)).append(text.charAt(offset));
+        }
+        return result.toString();
+    }
+
+    private void editBlock(List<Statement> block, Context context) {
+        block.forEach(statement -> editStatement(statement, context));
+    }
+
+    private void editStatement(Statement statement, Context context) {
+        List<Pipeline> pipelines = statement.pipelines();
+        int unhandledIndex = statement.findFirstUnhandledIndex();
+        int requiredIndex = statement.findFirstRequiredIndex();
+        boolean allowsFalse = context.allowsFalse && !context.isCondition;
+        for (int index = 0; index < pipelines.size(); index++) {
+            boolean isIgnored = index < unhandledIndex && statement.ignoresFailure();
+            editPipeline(
+                    pipelines.get(index),
+                    new Context(
+                            context.isCondition,
+                            context.reportsSubstitutions && !isIgnored,
+                            allowsFalse && index == pipelines.size() - 1));
+        }
+        // This turns "a && b" into "a; mergeq_return $? && b". Leading predicates remain conditions.
+        for (Pipeline pipeline : pipelines.subList(requiredIndex, pipelines.size() - 1)) {
+            wrapRange(pipeline.start(), pipeline.getEnd(), "", REPEAT_STATUS);
+        }
+        int start = pipelines.get(0).start();
+        int end = statement.getLastPipeline().getEnd();
+        if (requiredIndex > unhandledIndex) {
+            wrapRange(pipelines.get(requiredIndex).start(), end, "{ ", "; }");
+            if (allowsFalse) {
+                // "p && a" becomes "if p; then : && a; fi".
+                wrapRange(start, pipelines.get(requiredIndex - 1).getEnd(), "if ", "; then :");
+                wrapRange(end, end, "", "; fi");
+            }
+        }
+        if (statement.isBackground()) {
+            // A job is one process, so that its process id gives its whole status.
+            if (pipelines.size() > 1
+                    || pipelines.get(0).commands().size() > 1
+                    || functions.runsShellCode(pipelines.get(0).getLastCommand())) {
+                wrapRange(start, end, " ( ", " )");
+            }
+            String registration = statement.ignoresFailure() ? " mergeq_add_job ignored; " : " mergeq_add_job ''; ";
+            wrapRange(statement.end(), statement.end(), "", registration);
+        }
+    }
+
+    private void editPipeline(Pipeline pipeline, Context context) {
+        Command last = pipeline.getLastCommand();
+        pipeline.commands().forEach(command -> editCommand(command, context));
+        if (context.allowsFalse && !pipeline.negated() && last.isPredicate()) {
+            acceptStatus(last, "1");
+        }
+        if (context.isCondition && pipeline.searchesCommandOutput()) {
+            // With pipefail, "if lint | grep -q error" would be false whenever lint reports an error.
+            wrapRange(pipeline.start(), pipeline.getEnd(), " (set +o pipefail; ", ")");
+        } else {
+            editPipes(pipeline.commands());
+        }
+        if (pipeline.negated() && !context.isCondition) {
+            String check = last.isGrep() ? "; mergeq_require_no_match \"${PIPESTATUS[@]}\"" : REPEAT_STATUS;
+            wrapRange(pipeline.start(), pipeline.getEnd(), "{ ", check + "; }");
+        }
+    }
+
+    private void editCommand(Command command, Context context) {
+        editSubstitutions(command, context);
+        Context conditionContext =
+                new Context(true, context.reportsSubstitutions && command.kind() != Command.Kind.LOOP, false);
+        command.conditions().forEach(condition -> editBlock(condition, conditionContext));
+        Context bodyContext = command.kind() == Command.Kind.FUNCTION_DEFINITION ? Context.DEFAULT : context;
+        command.bodies().forEach(body -> editBlock(body, bodyContext));
+        command.nestedScript().ifPresent(script -> editNestedScript(script, context));
+        List<String> arguments = command.getArguments();
+        if (command.hasName("exit") || (command.hasName("exec") && !arguments.isEmpty())) {
+            int nameStart = command.words().get(0).start();
+            wrapRange(nameStart, nameStart, "mergeq_", "");
+        } else if (command.hasName("trap")
+                && !arguments.isEmpty()
+                && !arguments.get(0).matches("-[lp]")) {
+            wrapRange(command.start(), command.end(), "{ ", "; mergeq_extend_exit_trap; }");
+        }
+    }
+
+    private void editNestedScript(NestedScript script, Context context) {
+        if (script.startsShell() && (script.kind() != NestedScript.Kind.BASH || script.isPortable())) {
+            return;
+        }
+        ScriptEditor editor = new ScriptEditor(script.text(), functions);
+        editor.editBlock(script.statements(), script.kind() == NestedScript.Kind.EVAL ? context : Context.DEFAULT);
+        script.shell().ifPresent(shell -> {
+            editor.wrapRange(0, 0, "set -o posix; " + Prelude.TEXT, "");
+            if (Command.getProgramName(shell).equals("sh")) {
+                int offset = shell.positions().get(shell.value().length() - 2).offset();
+                wrapRange(offset, offset, "ba", "");
+            }
+        });
+        for (int offset = 0; offset < script.text().length(); offset++) {
+            insertIntoWord(script.outerPositions().get(offset), editor.getInsertion(offset));
+        }
+    }
+
+    /** A filter may end by SIGPIPE. Any other command runs to its end, because the rest of its output is discarded. */
+    private void editPipes(List<Command> commands) {
+        for (int index = 0; index < commands.size(); index++) {
+            Command command = commands.get(index);
+            if (index > 0 && !commands.get(index - 1).isFilter()) {
+                addStatusHandler(command.start(), command.end(), "mergeq_drain_input");
+            } else if (commands.size() > 1 && functions.runsShellCode(command)) {
+                // Bash runs the EXIT trap of an explicit subshell only.
+                wrapRange(command.start(), command.end(), " ( ", " )");
+            }
+            if (index < commands.size() - 1 && command.isFilter()) {
+                acceptStatus(command, command.isGrep() ? "141 1" : "141");
+            }
+        }
+    }
+
+    /** Bash reports only the last command substitution of a command that has no name, such as an assignment. */
+    private void editSubstitutions(Command command, Context context) {
+        List<Substitution> substitutions = command.substitutions();
+        for (int index = 0; index < substitutions.size(); index++) {
+            Substitution substitution = substitutions.get(index);
+            boolean isReportedByBash = command.kind() == Command.Kind.SIMPLE
+                    && command.words().isEmpty()
+                    && index == substitutions.size() - 1
+                    && !substitution.isProcessSubstitution();
+            editBlock(substitution.statements(), new Context(false, context.reportsSubstitutions, !isReportedByBash));
+            if (!isReportedByBash && context.reportsSubstitutions) {
+                reportFailure(substitution);
+            }
+        }
+    }
+
+    private void reportFailure(Substitution substitution) {
+        List<Command> commands =
+                Statement.streamCommands(substitution.statements()).toList();
+        int start = substitution.start();
+        int end = substitution.end();
+        if (commands.stream().allMatch(command -> command.hasName("jobs"))) {
+            // A further subshell would have no jobs.
+            return;
+        }
+        if (commands.size() == 1
+                && text.startsWith("<", commands.get(0).start())
+                && commands.get(0).words().isEmpty()) {
+            // Bash itself reads the file of $(<file), but only if the substitution holds nothing else.
+            wrapRange(start, start, "cat ", "");
+        }
+        boolean mayBeCutOff =
+                substitution.isProcessSubstitution() && commands.stream().allMatch(Command::isFilter);
+        addStatusHandler(start, end, "mergeq_report_failure" + (mayBeCutOff ? " 141" : ""));
+        if (substitution.opener() == '<' && !mayBeCutOff) {
+            // The reader gets no output before the status is reported, so it cannot end the script earlier.
+            wrapRange(end, end, "", " | mergeq_buffer_input");
+        }
+    }
+
+    private void acceptStatus(Command command, String statuses) {
+        String handler = "mergeq_accept_status " + statuses;
+        if (functions.needsErrexit(command)) {
+            addStatusHandler(command.start(), command.end(), handler);
+        } else if (command.kind() == Command.Kind.EXPRESSION) {
+            // A subshell would discard the expression's assignments.
+            wrapRange(command.start(), command.end(), "{ ", " || " + handler + "; }");
+        } else {
+            wrapRange(command.start(), command.end(), "{ ( ", " ) || " + handler + "; }");
+        }
+    }
+
+    /** Runs a range in a subshell, in which {@code set -e} still applies, and then {@code handler} whatever its status. */
+    private void addStatusHandler(int start, int end, String handler) {
+        wrapRange(start, end, " ( mergeq_suspend_errexit; ( mergeq_resume_errexit; ", " ); " + handler + " )");
+    }
+
+    private void insertIntoWord(Word.Position position, String insertion) {
+        if (!insertion.isEmpty()) {
+            wrapRange(position.offset(), position.offset(), "", position.quoteText(insertion));
+        }
+    }
+
+    /** A later call wraps the text that earlier ones inserted at the same offsets. */
+    private void wrapRange(int start, int end, String prefix, String suffix) {
+        insertedLength += prefix.length() + suffix.length();
+        ShellScript.checkScriptSize(insertedLength);
+        prefixesByOffset.merge(start, prefix, (inner, outer) -> outer + inner);
+        suffixesByOffset.merge(end, suffix, String::concat);
+    }
+
+    private String getInsertion(int offset) {
+        return suffixesByOffset.getOrDefault(offset, "") + prefixesByOffset.getOrDefault(offset, "");
+    }
+}
