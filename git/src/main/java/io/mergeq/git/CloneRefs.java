@@ -85,6 +85,15 @@ public final class CloneRefs {
         });
     }
 
+    /** Makes the mirror's tags equal to the remote's. */
+    void fetchTags() throws GitException {
+        long requestNs = System.nanoTime();
+        GitTask.runWithLock(lock, () -> {
+            updateTags(listRemoteTags(requestNs));
+            return true;
+        });
+    }
+
     private static boolean coversHead(FetchedTags known, BuildRequest request) {
         TagVersion version = request.changes().isEmpty()
                 ? null

@@ -5,16 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The mirrors of one repository's submodules, in a directory beside its own mirror. Thread-safe. */
 public final class SubmoduleMirrors {
     /** Starts the message of an error that no retry can fix. */
     public static final String INVALID_SUBMODULE = "invalid submodule";
+
+    /** Starts the message of an error that a retry may fix. */
+    public static final String UNAVAILABLE_SUBMODULE = "unavailable submodule";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SubmoduleMirrors.class);
+
+    /** The answers of a reachable server, or of the file system, for a repository that does not exist. */
+    private static final Pattern MISSING_REPOSITORY_ERROR = Pattern.compile(
+            "(?i)repository ('.*' )?not (found|exported)|does not appear to be a git repository|cannot find repository");
 
     private static final Pattern NETWORK_URL = Pattern.compile("(https?|ssh|git)://\\w.*|\\w[\\w.@-]*:(?!:|//).*");
 
@@ -30,26 +43,58 @@ public final class SubmoduleMirrors {
         this.parentUrl = parentUrl;
     }
 
-    /** Returns a mirror of {@code url}, a value of {@code .gitmodules}, that holds {@code commit}. */
+    /** Returns the repositories that {@code urls}, which are values of {@code .gitmodules}, name. It omits invalid ones. */
+    public Set<String> resolveUrls(Collection<String> urls) {
+        Set<String> resolvedUrls = new HashSet<>();
+        for (String url : urls) {
+            try {
+                resolvedUrls.add(resolveUrl(parentUrl, url));
+            } catch (GitException ignored) {
+                // A build fails only if it needs that submodule.
+            }
+        }
+        return resolvedUrls;
+    }
+
+    /**
+     * Returns a mirror of {@code url}, a value of {@code .gitmodules}, that holds {@code commit} and the remote's tags.
+     *
+     * @param landedUrls the permitted repositories, from {@link #resolveUrls}
+     */
     public Mirror fetchCommit(String url, String commit, Set<String> landedUrls) throws IOException {
         String resolvedUrl = resolveUrl(parentUrl, url);
         // A change could otherwise read any repository that the worker's credentials can read.
-        if (NETWORK_URL.matcher(resolvedUrl).matches() && !landedUrls.contains(url)) {
+        if (!landedUrls.contains(resolvedUrl)) {
             throw new GitException(INVALID_SUBMODULE + ": the mainline's .gitmodules does not list "
                     + Git.redactCredentials(url) + "; first land a change that only adds its entry to that file");
         }
         Mirror mirror = openMirror(resolvedUrl);
         synchronized (mirror) {
-            if (!mirror.containsCommits(List.of(commit))) {
-                mirror.getFetcher().mirrorRefs("+refs/heads/*:refs/remotes/origin/*", "+refs/tags/*:refs/tags/*");
-                GitResult fetch = mirror.fetchRefs(List.of("+" + commit + ":" + MirrorFiles.MAINLINE_REF));
-                if (Mirror.MISSING_COMMIT_ERROR.matcher(fetch.errorOutput()).find()) {
-                    throw new GitException(INVALID_SUBMODULE + ": " + url + " does not have commit " + commit);
+            boolean isMirrored = mirror.containsCommits(List.of(commit));
+            try {
+                mirror.getCloneRefs().fetchTags();
+                if (!isMirrored) {
+                    mirror.getFetcher().mirrorRefs("+refs/heads/*:refs/remotes/origin/*");
+                    mirror.fetchRefs(List.of("+" + commit + ":" + MirrorFiles.MAINLINE_REF))
+                            .requireSuccess();
                 }
-                fetch.requireSuccess();
+            } catch (GitException e) {
+                if (!isMirrored) {
+                    throw classifyFetchError(url, commit, String.valueOf(e.getMessage()));
+                }
+                LOGGER.warn(
+                        "Using the earlier tags of the submodule {}: {}", Git.redactCredentials(url), e.getMessage());
             }
         }
         return mirror;
+    }
+
+    private static GitException classifyFetchError(String url, String commit, String message) {
+        if (Mirror.MISSING_COMMIT_ERROR.matcher(message).find()) {
+            return new GitException(INVALID_SUBMODULE + ": " + url + " does not have commit " + commit);
+        }
+        boolean isMissing = MISSING_REPOSITORY_ERROR.matcher(message).find();
+        return new GitException((isMissing ? INVALID_SUBMODULE : UNAVAILABLE_SUBMODULE) + ": " + url + ": " + message);
     }
 
     /** A change chooses {@code url}, so a local repository is allowed only in the directory of a local {@code parentUrl}. */

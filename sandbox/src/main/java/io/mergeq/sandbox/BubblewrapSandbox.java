@@ -156,6 +156,11 @@ final class BubblewrapSandbox implements Sandbox {
     }
 
     @Override
+    public boolean isHomeLayered() {
+        return cacheDirectory.toString().equals(environment.get("HOME"));
+    }
+
+    @Override
     public SecretMask getSecretMask() {
         return new SecretMask(config.variables(), environment);
     }

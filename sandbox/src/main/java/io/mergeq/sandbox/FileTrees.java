@@ -1,7 +1,12 @@
 package io.mergeq.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +23,11 @@ public final class FileTrees {
               -o -type d ! -perm -700 -exec chmod --reference="$2" {} ';' \
               -o -type d ! -perm "$(stat -c %a "$2")" -exec chmod --reference="$2" {} + \
               -o ! -type d -cnewer "$2" -exec rm -f {} +""";
+
+    /** Fails if a modified directory has an access control list, which ls marks with a plus sign, and otherwise prints them all. */
+    private static final String LIST_MODIFIED_SCRIPT = """
+            ! find "$1" -type d -cnewer "$2" -exec ls -dnq {} + | grep -q '^.\\{10\\}+' &&
+              find "$1" -type d -cnewer "$2" -print0""";
 
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -51,13 +61,35 @@ public final class FileTrees {
         return runScript(RESET_SCRIPT, root, timestamp);
     }
 
+    /** Returns false if no directory below {@code root} got an access control list or a user attribute after {@code timestamp}. */
+    public static boolean mayHaveExtendedAttributes(Path root, Path timestamp)
+            throws IOException, InterruptedException {
+        Process process = createBuilder(LIST_MODIFIED_SCRIPT, root, timestamp).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        try {
+            for (String name : Splitter.on('\0').omitEmptyStrings().split(output)) {
+                if (!Files.readAttributes(Path.of(name), "user:*").isEmpty()) {
+                    return true;
+                }
+            }
+        } catch (NoSuchFileException | InvalidPathException e) {
+            // The JVM's locale cannot decode the directory's name.
+            return true;
+        }
+        return process.waitFor() != 0;
+    }
+
     private static boolean runScript(String script, Path... arguments) throws IOException, InterruptedException {
+        return createBuilder(script, arguments)
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .waitFor()
+                == 0;
+    }
+
+    private static ProcessBuilder createBuilder(String script, Path... arguments) {
         List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "sh"));
         Stream.of(arguments).map(Path::toString).forEach(command::add);
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        return process.waitFor() == 0;
+        return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
     }
 }

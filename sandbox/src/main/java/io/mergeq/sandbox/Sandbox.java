@@ -46,6 +46,11 @@ public interface Sandbox {
         return true;
     }
 
+    /** Returns whether the variable {@code HOME} names the {@link CacheLayer} of a command. */
+    default boolean isHomeLayered() {
+        return false;
+    }
+
     /** Returns the mask for any output of a command that users can read. */
     SecretMask getSecretMask();
 

@@ -6,6 +6,7 @@ import io.mergeq.config.LauncherConfig;
 import io.mergeq.config.Token;
 import io.mergeq.core.ledger.BuildId;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -44,7 +45,7 @@ final class HttpLauncher implements Launcher {
         Future<HttpResponse<String>> call = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = call.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-            if (response.statusCode() / 100 != 2) {
+            if (response.statusCode() / 100 != 2 && !isAlreadyQueued(response)) {
                 throw new IOException(post + " returned status " + response.statusCode() + ": "
                         + Ascii.truncate(response.body().strip(), MAX_ERROR_LENGTH, "..."));
             }
@@ -53,5 +54,11 @@ final class HttpLauncher implements Launcher {
         } finally {
             call.cancel(true);
         }
+    }
+
+    /** Jenkins answers a repeated launch with the address of its queue item. Another redirection may lead to a login page. */
+    private static boolean isAlreadyQueued(HttpResponse<?> response) {
+        return response.statusCode() == HttpURLConnection.HTTP_SEE_OTHER
+                && response.headers().firstValue("Location").orElse("").contains("/queue/item/");
     }
 }

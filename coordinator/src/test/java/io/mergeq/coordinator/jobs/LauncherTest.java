@@ -3,6 +3,7 @@ package io.mergeq.coordinator.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.mergeq.api.ApiJson;
@@ -66,6 +67,29 @@ class LauncherTest {
                                             .asText())
                     .isEqualTo(TICKET.value());
             assertThatThrownBy(() -> launcher.launchJob(TICKET, new BuildId(2))).hasMessageContaining("status 429");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/jenkins/queue/item/7/, true", "/login, false"})
+    void acceptsOnlyARedirectionToAQueueItem(String location, boolean isAccepted) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add("Location", location);
+                exchange.sendResponseHeaders(303, -1);
+            }
+        });
+        server.start();
+        try {
+            URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+            Launcher launcher = Launcher.create(
+                    new LauncherConfig.HttpPost(url, List.of(), "${ticket}", Optional.empty()), Labels.DEFAULT);
+
+            assertThat(catchThrowable(() -> launcher.launchJob(TICKET, new BuildId(1))) == null)
+                    .isEqualTo(isAccepted);
         } finally {
             server.stop(0);
         }

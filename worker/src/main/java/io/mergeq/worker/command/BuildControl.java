@@ -69,6 +69,15 @@ final class BuildControl implements BuildExecutor.RunningBuild {
         }
     }
 
+    /** Blocks until {@code future} completes or a stop is requested, and returns whether no stop was requested. */
+    boolean awaitCompletion(CompletableFuture<?> future) throws InterruptedException {
+        signalOnCompletion(future);
+        while (!future.isDone() && !isStopRequested()) {
+            signals.acquire();
+        }
+        return !isStopRequested();
+    }
+
     /** Blocks for {@code delay}, or until a stop is requested. */
     void awaitStopRequest(Duration delay) throws InterruptedException {
         Deadline deadline = Deadline.after(delay);

@@ -2,14 +2,13 @@ package io.mergeq.worker.command;
 
 import io.mergeq.core.ledger.BuildRequest;
 import java.util.Map;
-import java.util.Objects;
 
 /** The variables that mergeq sets for a build command. */
 final class BuildEnvironment {
     private BuildEnvironment() {}
 
-    /** Returns the variables that describe the build of {@code request}, whose tree is that of {@code commit}. */
-    static Map<String, String> createVariables(BuildRequest request, String commit, Workspace workspace) {
+    /** Returns the variables that describe the build of {@code request}. */
+    static Map<String, String> createVariables(BuildRequest request, BuildCommits commits, Workspace workspace) {
         return Map.of(
                 "CI",
                 "true",
@@ -20,9 +19,11 @@ final class BuildEnvironment {
                 "MERGEQ_CHANGE_ID",
                 request.changes().isEmpty() ? "" : request.head().id().value(),
                 "MERGEQ_COMMIT",
-                commit,
+                commits.tip(),
+                "MERGEQ_BASE_COMMIT",
+                commits.base(),
                 "MERGEQ_MAINLINE_COMMIT",
-                Objects.requireNonNull(request.mainlineCommit()),
+                commits.mainline(),
                 "MERGEQ_TARGETS_FILE",
                 workspace.getTargetsFile().toString(),
                 "MERGEQ_FAILED_TARGETS_FILE",

@@ -15,8 +15,8 @@ import io.mergeq.git.Git;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
-import io.mergeq.git.SubmoduleMirrors;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,16 +24,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
-import java.util.regex.Pattern;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a build through fetch, merge, checkout and command, on the calling thread. Thread-safe. */
+/** Takes a build through fetch, merge, checkout and command, while the calling thread waits. Thread-safe. */
 final class BuildRunner {
-    /** Git's errors for a tree that no worker can check out. */
-    private static final Pattern INVALID_TREE_ERROR = Pattern.compile(
-            "error: invalid path|File name too long|Smudge error: .*(missing object|Object does not exist)|"
-                    + SubmoduleMirrors.INVALID_SUBMODULE);
+    /** Delays the cancellation of a build that needs a landing first, so that it is not funded again in a tight loop. */
+    private static final Duration PENDING_SUBMODULE_BACKOFF = Duration.ofSeconds(3);
+
+    private static final long WORKSPACE_POLL_INTERVAL_MS = 100;
 
     /** {@code EX_TEMPFAIL} of {@code sysexits.h}. */
     private static final int INFRASTRUCTURE_ERROR_STATUS = 75;
@@ -47,6 +50,7 @@ final class BuildRunner {
     private final CommitFetcher fetcher;
     private final Mirror mirror;
     private final WatchdogClient watchdog;
+    private final Executor threads;
 
     /** A stack, so that builds use few checkouts, and the most recently updated ones. */
     private final BlockingDeque<Workspace> freeWorkspaces;
@@ -56,11 +60,13 @@ final class BuildRunner {
             CommitFetcher fetcher,
             Mirror mirror,
             WatchdogClient watchdog,
+            Executor threads,
             List<Workspace> workspaces) {
         this.config = config;
         this.fetcher = fetcher;
         this.mirror = mirror;
         this.watchdog = watchdog;
+        this.threads = threads;
         this.freeWorkspaces = new LinkedBlockingDeque<>(workspaces);
     }
 
@@ -68,7 +74,10 @@ final class BuildRunner {
     BuildReport runBuild(BuildRequest request, BuildControl control, BoundedLog log)
             throws IOException, InterruptedException {
         int generation = mirror.getGeneration();
-        Workspace workspace = freeWorkspaces.takeFirst();
+        Workspace workspace = takeWorkspace(control);
+        if (workspace == null) {
+            return createStopReport(control);
+        }
         try {
             workspace.startCleaning();
             BuildReport report = runSteps(request, workspace, control, log);
@@ -80,9 +89,20 @@ final class BuildRunner {
             }
             throw e;
         } finally {
-            workspace.releaseCache();
-            freeWorkspaces.addFirst(workspace);
+            workspace.runWhenIdle(() -> {
+                workspace.releaseCache();
+                freeWorkspaces.addFirst(workspace);
+            });
         }
+    }
+
+    /** Waits if every workspace still finishes a step of a stopped build. Returns null if a stop is requested meanwhile. */
+    private @Nullable Workspace takeWorkspace(BuildControl control) throws InterruptedException {
+        Workspace workspace;
+        do {
+            workspace = freeWorkspaces.pollFirst(WORKSPACE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        } while (workspace == null && !control.isStopRequested());
+        return workspace;
     }
 
     private BuildReport runSteps(BuildRequest request, Workspace workspace, BuildControl control, BoundedLog log)
@@ -105,9 +125,16 @@ final class BuildRunner {
                             : BuildResult.CANCELLED,
                     "cannot fetch from the repository: " + fetchError.get());
         }
-        ApplyResult applied = new ChangeApplier(mirror)
-                .applyFetchedChanges(
-                        mainlineCommit, request.changes(), Instant.now().getEpochSecond());
+        Optional<ApplyResult> merge = workspace.runStep(
+                threads,
+                control,
+                () -> new ChangeApplier(mirror)
+                        .applyFetchedChanges(
+                                mainlineCommit, request.changes(), Instant.now().getEpochSecond()));
+        if (merge.isEmpty()) {
+            return createStopReport(control);
+        }
+        ApplyResult applied = merge.get();
         ApplyResult.Failure failure = applied.failure();
         if (failure != null) {
             return failure.toBuildReport();
@@ -131,22 +158,27 @@ final class BuildRunner {
             BuildControl control,
             BoundedLog log)
             throws IOException, InterruptedException {
-        String commit = applied.tip();
         String mainlineCommit = Objects.requireNonNull(request.mainlineCommit());
+        BuildCommits commits = BuildCommits.fromResult(mainlineCommit, applied);
         BuildOrigins origins = new BuildOrigins(mirror.getGit(), mainlineCommit, applied);
         try {
-            if (!control.isStopRequested()) {
+            Callable<Workspace> preparation = () -> {
+                workspace.releaseCache();
                 workspace.prepareCache(origins, request.kind() == BuildKind.MAINLINE_CHECK);
                 workspace.prepareBuild(
-                        commit,
-                        mainlineCommit,
+                        commits,
                         request.job() == null ? config.command() : request.job().command(),
                         targets);
-            }
+                return workspace;
+            };
+            Optional<String> error =
+                    fetcher.retryFetch(request, control, () -> tryPrepareWorkspace(workspace, control, preparation));
             if (control.isStopRequested()) {
                 return createStopReport(control);
+            } else if (error.isPresent()) {
+                return createReport(BuildResult.CANCELLED, "cannot fetch the tree's files: " + error.get());
             }
-            Map<String, String> environment = BuildEnvironment.createVariables(request, commit, workspace);
+            Map<String, String> environment = BuildEnvironment.createVariables(request, commits, workspace);
             BuildReport report = toReport(watchdog.runCommand(workspace, environment, control, log), workspace);
             if (report.result() == BuildResult.PASSED) {
                 workspace.retainCache(origins);
@@ -158,10 +190,27 @@ final class BuildRunner {
             }
             return report;
         } catch (GitException e) {
-            if (INVALID_TREE_ERROR.matcher(String.valueOf(e.getMessage())).find()) {
+            if (CheckoutErrors.isPendingSubmodule(e)) {
+                control.awaitStopRequest(PENDING_SUBMODULE_BACKOFF);
+                return createReport(BuildResult.CANCELLED, String.valueOf(e.getMessage()));
+            } else if (CheckoutErrors.isInvalidTree(e)) {
                 return createReport(BuildResult.FAILED, "cannot check out the tree: " + e.getMessage());
             }
             throw e;
+        }
+    }
+
+    /** Returns the error if the server of a submodule or of Git LFS is unavailable. */
+    private Optional<String> tryPrepareWorkspace(Workspace workspace, BuildControl control, Callable<?> step)
+            throws IOException, InterruptedException {
+        try {
+            workspace.runStep(threads, control, step);
+            return Optional.empty();
+        } catch (GitException e) {
+            if (!CheckoutErrors.isOutage(e)) {
+                throw e;
+            }
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

@@ -78,20 +78,19 @@ final class Checkout {
     }
 
     /**
-     * Makes the working tree equal to {@code commit}, with its submodules and no other file.
+     * Makes the working tree equal to the tip of {@code commits}, with its submodules and no other file.
      *
      * @param rewritesFiles whether to write every file again, so that each is newer than any output of an earlier build
      */
-    void resetToCommit(String commit, String mainlineCommit, boolean rewritesFiles)
-            throws IOException, InterruptedException {
+    void resetToCommit(BuildCommits commits, boolean rewritesFiles) throws IOException, InterruptedException {
         startCleaning();
         GitTask<Boolean> startedCleaning = Objects.requireNonNull(cleaning);
         cleaning = null;
         boolean isClean = startedCleaning.run();
         isComplete = false;
         Files.deleteIfExists(getValidityFile());
-        resetTree(commit, mainlineCommit, isClean && !rewritesFiles);
-        checkOutSubmodules(commit, mainlineCommit, Set.of());
+        resetTree(commits.tip(), commits.mainline(), isClean && !rewritesFiles);
+        checkOutSubmodules(commits.tip(), commits.mainline(), Set.of(), listPendingUrls(commits));
         FileTrees.recordTimestamp(getTimestampPath());
         Files.writeString(getValidityFile(), formatValidity());
         isComplete = true;
@@ -132,7 +131,7 @@ final class Checkout {
             }
             untrackSubmodules();
             git.runCommand("clean", "-ffdxq");
-            return true;
+            return !FileTrees.mayHaveExtendedAttributes(directory, getTimestampPath());
         } catch (IOException e) {
             LOGGER.warn("Recreating the checkout {}, which cannot be cleaned: {}", directory, e.getMessage());
             return false;
@@ -180,34 +179,57 @@ final class Checkout {
      *
      * @param landedCommit the commit of this repository that the mainline has, if any
      * @param inheritedUrls the URLs that the landed commits of the enclosing repositories list
+     * @param pendingUrls the URLs that the mainline will list if the build's assumptions come true
      */
-    private void checkOutSubmodules(String commit, @Nullable String landedCommit, Set<String> inheritedUrls)
+    private void checkOutSubmodules(
+            String commit, @Nullable String landedCommit, Set<String> inheritedUrls, Set<String> pendingUrls)
             throws IOException, InterruptedException {
         submoduleCheckouts.clear();
         List<Submodule> submodules = Submodule.listSubmodules(git, commit);
         Set<String> landedUrls = new HashSet<>(inheritedUrls);
         Map<String, String> landedCommitsByPath = new HashMap<>();
         if (!submodules.isEmpty() && landedCommit != null && mirror.containsCommits(List.of(landedCommit))) {
-            landedUrls.addAll(Submodule.listUrls(git, landedCommit));
+            landedUrls.addAll(readUrls(landedCommit));
             Submodule.listSubmodules(git, landedCommit)
                     .forEach(landed -> landedCommitsByPath.put(landed.path(), landed.commit()));
         }
         for (Submodule submodule : submodules) {
             if (submodule.url() != null) {
+                Set<String> resolvedUrls = mirror.getSubmodules().resolveUrls(List.of(submodule.url()));
+                if (!landedUrls.containsAll(resolvedUrls) && pendingUrls.containsAll(resolvedUrls)) {
+                    throw new GitException(CheckoutErrors.PENDING_SUBMODULE + ": " + submodule.url());
+                }
                 Checkout checkout = new Checkout(
                         directory.resolve(submodule.path()),
                         gitDirectory.resolve("submodule-" + submoduleCheckouts.size()),
                         mirror.getSubmodules().fetchCommit(submodule.url(), submodule.commit(), landedUrls));
                 checkout.resetTree(submodule.commit(), submodule.commit(), false);
-                checkout.checkOutSubmodules(submodule.commit(), landedCommitsByPath.get(submodule.path()), landedUrls);
+                checkout.checkOutSubmodules(
+                        submodule.commit(), landedCommitsByPath.get(submodule.path()), landedUrls, pendingUrls);
                 submoduleCheckouts.add(checkout);
             }
         }
     }
 
+    private Set<String> listPendingUrls(BuildCommits commits) throws GitException {
+        try {
+            return commits.base().equals(commits.mainline()) ? Set.of() : readUrls(commits.base());
+        } catch (GitException e) {
+            if (!CheckoutErrors.isInvalidTree(e)) {
+                throw e;
+            }
+            // The head may repair an invalid .gitmodules.
+            return Set.of();
+        }
+    }
+
+    private Set<String> readUrls(String commit) throws GitException {
+        return mirror.getSubmodules().resolveUrls(Submodule.listUrls(git, commit));
+    }
+
     /** Git does not clean the directory of a submodule that is in the index. */
     private void untrackSubmodules() throws IOException {
-        String paths = Submodule.listSubmodules(git, "HEAD").stream()
+        String paths = Submodule.listGitlinks(git, "HEAD", Map.of()).stream()
                 .map(submodule -> submodule.path() + "\0")
                 .collect(Collectors.joining());
         if (!paths.isEmpty()) {

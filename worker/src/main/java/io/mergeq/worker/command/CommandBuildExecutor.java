@@ -80,6 +80,7 @@ public final class CommandBuildExecutor implements BuildExecutor, Closeable {
                 new CommitFetcher(mirror, fetchThreads, new Random(), fetchRetryTimeout),
                 mirror,
                 new WatchdogClient(buildThreads, config.timeout()),
+                buildThreads,
                 IntStream.range(0, slotCount)
                         .mapToObj(index -> new Workspace(
                                 directory.resolve(Integer.toString(index)),

@@ -5,6 +5,7 @@ import io.mergeq.git.ChangeApplier;
 import io.mergeq.git.GitException;
 import io.mergeq.git.Mirror;
 import io.mergeq.loop.Backoff;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -38,17 +39,29 @@ final class CommitFetcher {
      * Blocks until the commits of {@code request} are in the mirror, a stop is requested or {@code retryTimeout} has
      * passed. Returns the latest error in the last case.
      */
-    Optional<String> fetchCommits(BuildRequest request, BuildControl control) throws InterruptedException {
+    Optional<String> fetchCommits(BuildRequest request, BuildControl control) throws IOException, InterruptedException {
         List<String> commits =
                 ChangeApplier.listRequiredCommits(Objects.requireNonNull(request.mainlineCommit()), request.changes());
+        return retryFetch(request, control, () -> awaitFetch(request, commits, control));
+    }
+
+    /** One attempt to read from a remote. */
+    interface Attempt {
+        /** Returns the error if the remote was unavailable. */
+        Optional<String> tryFetch() throws IOException, InterruptedException;
+    }
+
+    /** Repeats {@code attempt} under the rules of {@link #fetchCommits}. */
+    Optional<String> retryFetch(BuildRequest request, BuildControl control, Attempt attempt)
+            throws IOException, InterruptedException {
         Deadline deadline = Deadline.after(retryTimeout);
         Backoff backoff = new Backoff(INITIAL_BACKOFF_MS, MAX_BACKOFF_MS);
-        for (int attempt = 0; !control.isStopRequested(); attempt++) {
-            Optional<String> error = awaitFetch(request, commits, control);
+        for (int attemptIndex = 0; !control.isStopRequested(); attemptIndex++) {
+            Optional<String> error = attempt.tryFetch();
             if (error.isEmpty() || deadline.hasPassed()) {
                 return error;
             }
-            if (attempt == 0) {
+            if (attemptIndex == 0) {
                 LOGGER.warn("Retrying the fetch of build {}: {}", request.id(), error.get());
             }
             control.awaitStopRequest(Duration.ofMillis(backoff.takeJitteredDelayMs(random)));
@@ -60,10 +73,7 @@ final class CommitFetcher {
             throws InterruptedException {
         CompletableFuture<Optional<String>> error =
                 CompletableFuture.supplyAsync(() -> tryFetch(request, commits), threads);
-        control.signalOnCompletion(error);
-        while (!error.isDone() && !control.isStopRequested()) {
-            control.awaitSignal(Duration.ofMillis(MAX_BACKOFF_MS));
-        }
+        control.awaitCompletion(error);
         // A task that is still queued does not run once its future is complete.
         error.complete(Optional.empty());
         return error.join();

@@ -21,10 +21,11 @@ record Submodule(String path, String commit, @Nullable String url) {
     private static final String ENTRY_PREFIX = "160000 commit ";
 
     static List<Submodule> listSubmodules(Git git, String commit) throws GitException {
-        if (!hasSettings(git, commit)) {
-            return List.of();
-        }
-        Map<String, String> urlsByPath = readUrls(git, commit);
+        return hasSettings(git, commit) ? listGitlinks(git, commit, readUrls(git, commit)) : List.of();
+    }
+
+    /** Returns the gitlinks of {@code commit}, whether or not it has a {@code .gitmodules}. */
+    static List<Submodule> listGitlinks(Git git, String commit, Map<String, String> urlsByPath) throws GitException {
         return git.runCommand("ls-tree", "-r", "-d", "-z", commit).splitFields().stream()
                 .filter(entry -> entry.startsWith(ENTRY_PREFIX))
                 .map(entry -> entry.substring(ENTRY_PREFIX.length()).split("\t", 2))

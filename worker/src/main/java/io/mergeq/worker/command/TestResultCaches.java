@@ -1,13 +1,16 @@
 package io.mergeq.worker.command;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
 import io.mergeq.sandbox.CacheLayer;
 import io.mergeq.sandbox.FileTrees;
+import io.mergeq.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -18,6 +21,8 @@ final class TestResultCaches {
     /** Its options take precedence over the workspace's, and also apply to a remote cache. */
     private static final String BAZEL_FILE_NAME = ".bazelrc";
 
+    private static final String BAZEL_SETTING = "\ntest --nocache_test_results\n";
+    private static final String GRADLE_HOME_VARIABLE = "GRADLE_USER_HOME";
     private static final String GRADLE_FILE_NAME = ".gradle/init.d/mergeq-mainline-check.gradle";
 
     /** A task that is never up to date is not loaded from the build cache either. */
@@ -43,11 +48,54 @@ final class TestResultCaches {
                 break;
             }
         }
-        Files.writeString(
-                file, "\ntest --nocache_test_results\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        Files.writeString(file, BAZEL_SETTING, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         Path script = layer.getUpperDirectory().resolve(GRADLE_FILE_NAME);
         Files.createDirectories(script.getParent());
         Files.writeString(script, GRADLE_SCRIPT);
+    }
+
+    /**
+     * Covers a home directory that other builds use too, and that therefore must not get the settings. It fills
+     * {@code directory} with the settings and with links to everything else, and returns the variables that select it.
+     */
+    static Map<String, String> linkSharedHome(Sandbox sandbox, Path directory)
+            throws IOException, InterruptedException {
+        Map<String, String> environment = sandbox.getEnvironment();
+        if (sandbox.isHomeLayered() && !environment.containsKey(GRADLE_HOME_VARIABLE)) {
+            return Map.of();
+        }
+        Path home = Path.of(environment.getOrDefault("HOME", System.getProperty("user.home")));
+        Path gradleHome = Path.of(environment.getOrDefault(GRADLE_HOME_VARIABLE, home + "/.gradle"));
+        Path script = directory.resolve(GRADLE_FILE_NAME);
+        FileTrees.deletePaths(directory);
+        Files.createDirectories(script.getParent());
+        Files.writeString(script, GRADLE_SCRIPT);
+        Files.writeString(
+                directory.resolve(BAZEL_FILE_NAME),
+                "try-import '" + home.resolve(BAZEL_FILE_NAME) + "'" + BAZEL_SETTING);
+        Map<String, String> variables = new HashMap<>();
+        if (!sandbox.isHomeLayered()) {
+            linkEntries(home, directory);
+            variables.put("HOME", directory.toString());
+        }
+        // In a sandbox, the JVM finds the layer whatever HOME says.
+        if (!sandbox.isolatesHome() || environment.containsKey(GRADLE_HOME_VARIABLE)) {
+            linkEntries(gradleHome.resolve("init.d"), directory.resolve(".gradle/init.d"));
+            linkEntries(gradleHome, directory.resolve(".gradle"));
+            variables.put(GRADLE_HOME_VARIABLE, directory.resolve(".gradle").toString());
+        }
+        return variables;
+    }
+
+    private static void linkEntries(Path source, Path destination) throws IOException {
+        if (source.isAbsolute() && Files.isDirectory(source)) {
+            for (Path entry : MoreFiles.listFiles(source)) {
+                Path link = destination.resolve(entry.getFileName());
+                if (Files.notExists(link, LinkOption.NOFOLLOW_LINKS)) {
+                    Files.createSymbolicLink(link, entry);
+                }
+            }
+        }
     }
 
     static void removeSettings(CacheLayer layer) throws IOException, InterruptedException {

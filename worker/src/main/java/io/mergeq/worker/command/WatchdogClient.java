@@ -99,16 +99,16 @@ final class WatchdogClient {
         control.signalOnCompletion(ready);
         control.signalOnCompletion(outcome);
         Deadline commandDeadline = Deadline.after(timeout);
-        Deadline responseDeadline = Deadline.after(RESPONSE_TIMEOUT);
+        Duration remainingTime = RESPONSE_TIMEOUT;
         while (!outcome.isDone()) {
             if (control.isAborted()) {
                 return CommandOutcome.of(CommandOutcome.Cause.LEASE_ENDED);
             } else if (control.isStopRequested()) {
                 instructions.println(Watchdog.CANCEL);
             } else if (!commandDeadline.hasPassed()) {
-                responseDeadline = Deadline.after(RESPONSE_TIMEOUT);
+                remainingTime = RESPONSE_TIMEOUT;
             }
-            if (responseDeadline.hasPassed()) {
+            if (remainingTime.isNegative()) {
                 throw new IOException(
                         "the watchdog did not stop the command in " + RESPONSE_TIMEOUT.toSeconds() + " s");
             }
@@ -116,7 +116,11 @@ final class WatchdogClient {
             if (ready.isDone()) {
                 instructions.println(control.getKillAtNs());
             }
+            long pollStartNs = System.nanoTime();
             control.awaitSignal(POLL_INTERVAL);
+            // A pause of this process must not count against the watchdog.
+            remainingTime =
+                    remainingTime.minusNanos(Math.min(System.nanoTime() - pollStartNs, POLL_INTERVAL.toNanos()));
         }
         try {
             return outcome.get();

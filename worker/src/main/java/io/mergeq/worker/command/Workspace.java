@@ -2,6 +2,7 @@ package io.mergeq.worker.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import io.mergeq.config.shell.ShellScript;
 import io.mergeq.git.Mirror;
 import io.mergeq.sandbox.CacheLayer;
@@ -20,6 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +41,8 @@ final class Workspace {
     private @Nullable CacheLayer layer;
     private CompilerCacheExchange.@Nullable Storage compilerStorage;
     private boolean rerunsTests;
+    private Map<String, String> homeVariables = Map.of();
+    private CompletableFuture<?> task = CompletableFuture.allOf();
 
     Workspace(Path directory, ProcessMarker marker, Mirror mirror, Sandbox sandbox, SlotCaches caches, int index) {
         this.directory = directory;
@@ -68,6 +75,9 @@ final class Workspace {
         // Bash reads its script incrementally, so a change could otherwise remove the remaining lines.
         readablePaths.add(getScriptFile());
         List<Path> writablePaths = new ArrayList<>(List.of(getCheckoutDirectory(), getBuildDirectory()));
+        if (!homeVariables.isEmpty()) {
+            writablePaths.add(getLinkedHomeDirectory());
+        }
         if (compilerStorage != null) {
             readablePaths.addAll(compilerStorage.importDirectories());
             writablePaths.add(compilerStorage.exportDirectory());
@@ -86,6 +96,7 @@ final class Workspace {
         }
         if (rerunsTests) {
             variables.putAll(TestResultCaches.createVariables(variables));
+            variables.putAll(homeVariables);
         }
         return variables;
     }
@@ -102,6 +113,42 @@ final class Workspace {
         return getBuildDirectory().resolve("error-locations");
     }
 
+    /**
+     * Runs {@code step} on {@code threads}, and returns its result, or nothing once a stop is requested. The step then
+     * continues, because an interrupted checkout could not be reused, and {@link #runWhenIdle} waits for it.
+     */
+    <T> Optional<T> runStep(Executor threads, BuildControl control, Callable<T> step)
+            throws IOException, InterruptedException {
+        if (control.isStopRequested()) {
+            return Optional.empty();
+        }
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return step.call();
+                    } catch (Exception e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                threads);
+        task = result;
+        try {
+            return control.awaitCompletion(result) ? Optional.of(result.join()) : Optional.empty();
+        } catch (CompletionException e) {
+            Throwable cause = Objects.requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfInstanceOf(cause, InterruptedException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw e;
+        }
+    }
+
+    /** Runs {@code action} once the latest step has ended. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The step's build has already handled or abandoned its result.
+    void runWhenIdle(Runnable action) {
+        task.whenComplete((value, error) -> action.run());
+    }
+
     /** See {@link Checkout#startCleaning}. */
     void startCleaning() {
         checkout.startCleaning();
@@ -112,8 +159,10 @@ final class Workspace {
         layer = caches.startLayer(index, origins);
         compilerStorage = sandbox.isolatesHome() ? caches.openCompilerStorage(index, origins) : null;
         rerunsTests = isMainlineCheck;
+        homeVariables = Map.of();
         if (rerunsTests) {
             TestResultCaches.addSettings(layer);
+            homeVariables = TestResultCaches.linkSharedHome(sandbox, getLinkedHomeDirectory());
         }
     }
 
@@ -138,10 +187,10 @@ final class Workspace {
         }
     }
 
-    /** Removes what the previous build left, checks out {@code commit} and writes the input files. */
-    void prepareBuild(String commit, String mainlineCommit, String command, List<String> targets)
+    /** Removes what the previous build left, checks out the tip of {@code commits} and writes the input files. */
+    void prepareBuild(BuildCommits commits, String command, List<String> targets)
             throws IOException, InterruptedException {
-        checkout.resetToCommit(commit, mainlineCommit, rerunsTests);
+        checkout.resetToCommit(commits, rerunsTests);
         FileTrees.deletePaths(getBuildDirectory());
         Files.createDirectories(getBuildDirectory());
         Files.writeString(getScriptFile(), ShellScript.createScript(command));
@@ -186,6 +235,10 @@ final class Workspace {
 
     private CacheLayer getLayer() {
         return Objects.requireNonNull(layer);
+    }
+
+    private Path getLinkedHomeDirectory() {
+        return directory.resolve("home");
     }
 
     private Path getBuildDirectory() {

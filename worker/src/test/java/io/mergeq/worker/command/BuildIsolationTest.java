@@ -67,6 +67,20 @@ class BuildIsolationTest {
         runBuild(createChange(secondScript));
     }
 
+    /** The second value is the default access control list {@code u::---,g::---,o::---}. */
+    @ParameterizedTest
+    @CsvSource({"user.name, 61", "system.posix_acl_default, 0200000001000000ffffffff04000000ffffffff20000000ffffffff"})
+    void extendedAttributeOfADirectoryDoesNotSurvive(String name, String hexValue) throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v python3").start().waitFor() == 0,
+                "python3 is not installed");
+        runBuild(createChange("python3 -c 'import os; os.setxattr(\"lib\", \"%s\", bytes.fromhex(\"%s\"))'"
+                .formatted(name, hexValue)));
+
+        assertThat(runBuild(createChange("python3 -c 'import os; print(os.listxattr(\"lib\"))'")))
+                .doesNotContain(name);
+    }
+
     @Test
     void failedBuildLeavesNothingEvenIfItsChangeLands() throws IOException {
         Change flaky = createChange("touch ~/partial; false");

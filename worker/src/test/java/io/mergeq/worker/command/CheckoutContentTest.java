@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
+import com.sun.net.httpserver.HttpServer;
 import io.mergeq.config.BuildConfig;
+import io.mergeq.config.SandboxConfig;
+import io.mergeq.core.ledger.BuildKind;
+import io.mergeq.core.ledger.BuildReport;
+import io.mergeq.core.ledger.BuildResult;
 import io.mergeq.git.CloneRefs;
+import io.mergeq.git.Git;
 import io.mergeq.git.GitChange;
 import io.mergeq.git.Mirror;
 import io.mergeq.git.ModifiedPaths;
@@ -15,18 +21,28 @@ import io.mergeq.git.testing.GitHttpServer;
 import io.mergeq.git.testing.RequiresSandbox;
 import io.mergeq.git.testing.TestRemote;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @RequiresSandbox
 class CheckoutContentTest {
+    private static final String LOCAL_SETTINGS =
+            "[submodule \"lib.name\"]\npath = a/lib\nurl = ../library/remote.git\n";
+
     private final Path directory;
     private final TestRemote remote;
 
@@ -119,6 +135,7 @@ class CheckoutContentTest {
     @Test
     void hasSubmoduleAtRecordedCommit() throws IOException {
         TestRemote library = new TestRemote(directory.resolve("library"));
+        remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
         GitChange first = createSubmoduleChange(library.pushToMainline(Map.of("file", "first\n")));
         GitChange second = createSubmoduleChange(library.pushToMainline(Map.of("file", "second\n")));
         try (ExecutorFixture fixture = createFixture(
@@ -148,6 +165,155 @@ class CheckoutContentTest {
     }
 
     @Test
+    void fetchesALocalSubmoduleOnlyOnceItsEntryHasLanded() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        GitChange change = createSubmoduleChange(library.pushToMainline(Map.of("file", "private\n")));
+        GitChange entry = remote.createBranch("entry", Map.of(".gitmodules", LOCAL_SETTINGS));
+        try (ExecutorFixture fixture = createFixture("cat a/lib/file")) {
+            assertThat(runBuild(fixture, change))
+                    .contains("mergeq: failed", "does not list")
+                    .doesNotContain("private");
+            assertThat(runBuild(fixture, entry, change))
+                    .contains("mergeq: cancelled", "waiting for the entry")
+                    .doesNotContain("private");
+        }
+    }
+
+    @Test
+    void submoduleHasCurrentTags() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
+        GitChange change = createSubmoduleChange(library.resolveRevision("main"));
+        try (ExecutorFixture fixture = createFixture("git -C a/lib tag")) {
+            assertThat(runBuild(fixture, change)).endsWith("module\nmergeq: passed\n");
+            library.getRemoteGit().runCommand("tag", "v1", "main");
+            assertThat(runBuild(fixture, change)).endsWith("module\nv1\nmergeq: passed\n");
+        }
+    }
+
+    @Test
+    void missingRepositoryOfASubmoduleFailsTheBuild() throws IOException {
+        remote.pushToMainline(Map.of(".gitmodules", LOCAL_SETTINGS));
+        try (ExecutorFixture fixture = createFixture("true")) {
+            assertThat(runBuild(fixture, createSubmoduleChange("1".repeat(40))))
+                    .contains("mergeq: failed: cannot check out the tree");
+        }
+    }
+
+    @Test
+    void outageOfASubmoduleServerDoesNotCountAgainstTheChange() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        try (GitHttpServer server = new GitHttpServer(library);
+                ExecutorFixture fixture = createFixture("true")) {
+            GitChange change = createListedSubmoduleChange(library, server.getUrl());
+            server.setRateLimited(true);
+            assertThat(runBuild(fixture, change)).contains("mergeq: cancelled", "unavailable submodule");
+            server.setRateLimited(false);
+            assertThat(runBuild(fixture, change)).endsWith("mergeq: passed\n");
+        }
+    }
+
+    @Test
+    void stoppedBuildIsReportedWhileItsCheckoutWaitsForAServer() throws IOException {
+        TestRemote library = new TestRemote(directory.resolve("library"));
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ExecutorFixture fixture = createFixture("true")) {
+            GitChange change = createListedSubmoduleChange(library, "git://127.0.0.1:" + server.getLocalPort() + "/a");
+            ExecutorFixture.StartedBuild build = fixture.startBuild(remote.resolveRevision("main"), change);
+            server.setSoTimeout(60_000);
+            try (Socket connection = server.accept()) {
+                build.control().cancelBuild();
+
+                assertThat(build.report())
+                        .succeedsWithin(Duration.ofSeconds(15))
+                        .isEqualTo(BuildReport.of(BuildResult.CANCELLED));
+                assertThat(connection.isConnected()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void directoryOfAGitlinkWithoutSettingsIsEmpty() throws IOException {
+        String base = remote.checkOutRevision("main");
+        Files.createDirectories(remote.getCloneDirectory().resolve("vendor"));
+        remote.getCloneGit().runCommand("update-index", "--add", "--cacheinfo", "160000," + base + ",vendor");
+        GitChange change = new GitChange("link", remote.commitAndPush("link", "Add a gitlink"), List.of(base));
+        try (ExecutorFixture fixture = createFixture("mkdir vendor/leftover")) {
+            assertThat(runBuild(fixture, change)).endsWith("passed\n");
+            assertThat(runBuild(fixture, change)).endsWith("passed\n");
+        }
+    }
+
+    @Test
+    void baseCommitHasTheAssumedChangesButNotTheHead() throws IOException {
+        try (ExecutorFixture fixture = createFixture("git show \"$MERGEQ_BASE_COMMIT:script\"")) {
+            assertThat(runBuild(
+                            fixture,
+                            remote.createBranch("a", Map.of("script", "assumed\n")),
+                            remote.createBranch("b", Map.of("b", "1"))))
+                    .endsWith("\nassumed\nmergeq: passed\n");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, failed", "503, cancelled"})
+    void onlyAMissingLfsObjectFailsTheBuild(int batchStatus, String expectedResult) throws IOException {
+        assumeTrue(
+                remote.getRemoteGit()
+                                .runUnchecked("", List.of("lfs", "version"))
+                                .exitStatus()
+                        == 0,
+                "git-lfs is not installed");
+        String hash = "1".repeat(64);
+        byte[] body = "{'objects':[{'oid':'%s','size':1,'error':{'code':404,'message':'Not Found'}}]}"
+                .formatted(hash)
+                .replace('\'', '"')
+                .getBytes(UTF_8);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add("Content-Type", "application/vnd.git-lfs+json");
+                exchange.sendResponseHeaders(batchStatus, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        server.start();
+        remote.pushToMainline(Map.of(".gitattributes", "*.bin filter=lfs -text\n"));
+        try (ExecutorFixture fixture = createFixture("true")) {
+            Git mirrorGit = new Git(directory.resolve("worker/mirror.git")).withVariable("GIT_DIR", ".");
+            mirrorGit.runCommand(
+                    "config",
+                    "lfs.url",
+                    "http://127.0.0.1:" + server.getAddress().getPort());
+            mirrorGit.runCommand("config", "lfs.transfer.maxretries", "1");
+            String pointer = "version https://git-lfs.github.com/spec/v1\noid sha256:" + hash + "\nsize 1\n";
+
+            assertThat(runBuild(fixture, remote.createBranch("a", Map.of("a.bin", pointer))))
+                    .contains("mergeq: " + expectedResult);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void checkWithoutSandboxHasItsSettingsAndLeavesTheHomeDirectoryUnchanged() throws IOException {
+        Path home = Files.createDirectory(directory.resolve("home"));
+        Files.writeString(home.resolve("file"), "shared\n");
+        SandboxConfig sandbox = new SandboxConfig(
+                SandboxConfig.Type.NONE, List.of(), List.of(), List.of("HOME=" + home), Optional.empty());
+        String command =
+                "grep -q nocache_test_results ~/.bazelrc; grep -qr upToDateWhen \"$GRADLE_USER_HOME\"; cat ~/file";
+        try (ExecutorFixture fixture = new ExecutorFixture(
+                directory.resolve("worker"),
+                new BuildConfig(remote.getUrl(), command, ExecutorFixture.LONG_DURATION, sandbox),
+                Duration.ZERO)) {
+            assertThat(fixture.getLog(fixture.startBuild(BuildKind.MAINLINE_CHECK, remote.resolveRevision("main"))))
+                    .endsWith("\nshared\nmergeq: passed\n");
+        }
+        assertThat(home.toFile().list()).containsExactly("file");
+    }
+
+    @Test
     void hasContentOfLfsFiles() throws IOException {
         String content = "large content\n";
         String hash = Hashing.sha256().hashString(content, UTF_8).toString();
@@ -172,8 +338,14 @@ class CheckoutContentTest {
         }
     }
 
+    private GitChange createListedSubmoduleChange(TestRemote library, String url) throws IOException {
+        String settings = "[submodule \"lib\"]\npath = a/lib\nurl = " + url + "\n";
+        remote.pushToMainline(Map.of(".gitmodules", settings));
+        return createSubmoduleChange(library.resolveRevision("main"), settings);
+    }
+
     private GitChange createSubmoduleChange(String commit) throws IOException {
-        return createSubmoduleChange(commit, "[submodule \"lib.name\"]\npath = a/lib\nurl = ../library/remote.git\n");
+        return createSubmoduleChange(commit, LOCAL_SETTINGS);
     }
 
     private GitChange createSubmoduleChange(String commit, String settings) throws IOException {

@@ -1,0 +1,18 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.git.ApplyResult;
+import java.util.List;
+
+/**
+ * The commits of one build.
+ *
+ * @param base {@code mainline} with the changes that the build assumes to land before its head
+ * @param tip {@code base} with the head, if the build has one
+ */
+record BuildCommits(String mainline, String base, String tip) {
+    static BuildCommits fromResult(String mainline, ApplyResult applied) {
+        List<String> commits = applied.commits();
+        return new BuildCommits(
+                mainline, commits.size() < 2 ? mainline : commits.get(commits.size() - 2), applied.tip());
+    }
+}

@@ -1,0 +1,36 @@
+package io.mergeq.worker.command;
+
+import io.mergeq.git.GitException;
+import io.mergeq.git.SubmoduleMirrors;
+import java.util.regex.Pattern;
+
+/** Classifies the errors of a checkout by their messages, because git has one exit status for all. */
+final class CheckoutErrors {
+    /** Starts the message for a submodule whose URL only the changes ahead of the build's head list. */
+    static final String PENDING_SUBMODULE = "waiting for the entry of a submodule to land";
+
+    /** Git LFS prints an object's status from the server in brackets. The text beside it differs between servers. */
+    private static final Pattern INVALID_TREE = Pattern.compile("error: invalid path|File name too long|"
+            + "Smudge error: .*(missing object|Object does not exist|\\[(404|410)])|"
+            + SubmoduleMirrors.INVALID_SUBMODULE);
+
+    private static final Pattern REMOTE_ERROR =
+            Pattern.compile("Smudge error: |" + SubmoduleMirrors.UNAVAILABLE_SUBMODULE);
+
+    private CheckoutErrors() {}
+
+    /** Returns whether no worker can check out the tree. */
+    static boolean isInvalidTree(GitException error) {
+        return INVALID_TREE.matcher(String.valueOf(error.getMessage())).find();
+    }
+
+    /** Returns whether the server of a submodule or of Git LFS has failed, which says nothing about the tree. */
+    static boolean isOutage(GitException error) {
+        return !isInvalidTree(error)
+                && REMOTE_ERROR.matcher(String.valueOf(error.getMessage())).find();
+    }
+
+    static boolean isPendingSubmodule(GitException error) {
+        return String.valueOf(error.getMessage()).startsWith(PENDING_SUBMODULE);
+    }
+}
