@@ -161,8 +161,13 @@ public final class Git {
     public GitResult runUnchecked(String input, List<String> arguments) throws GitException {
         ProcessBuilder builder = createProcessBuilder(arguments);
         String subcommand = arguments.get(0);
-        GitProcess.Monitor monitor =
-                stallDetector == null ? null : stallDetector.createMonitor(builder, subcommand, timeout);
+        GitProcess.Monitor monitor = stallDetector == null
+                ? null
+                : stallDetector.createMonitor(
+                        builder,
+                        subcommand,
+                        timeout,
+                        () -> createProcessBuilder(List.of("ls-remote", "--heads", Mirror.REMOTE)));
         GitResult result = GitProcess.runProcess(builder, subcommand, input, timeout, maxOutputBytes, monitor);
         resultCheck.checkResult(result);
         return result;

@@ -149,6 +149,11 @@ public final class Mirror {
         scheduler.runRequestedCheck();
     }
 
+    /** Repairs damage inside a pack, which only a program that reads its objects itself may have met. */
+    public void verifyPacks() throws IOException {
+        scheduler.checkPacks();
+    }
+
     /** Returns a number that each repair changes. */
     public int getGeneration() {
         return repair.getGeneration();

@@ -76,6 +76,16 @@ final class MirrorRepair {
         return true;
     }
 
+    /** Verifies the checksum of every pack, and empties the mirror if one is wrong. */
+    void repairPacks() throws IOException {
+        for (Path file : files.listFiles()) {
+            if (files.getObjects().isDamagedPack(file)) {
+                emptyMirror(file + " has a wrong checksum");
+                return;
+            }
+        }
+    }
+
     /** Verifies every object and link, and returns whether it had to empty the mirror. */
     boolean repairObjectGraph() throws IOException {
         LOGGER.info("Checking the git mirror after an error of git");

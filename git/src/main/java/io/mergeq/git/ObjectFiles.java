@@ -27,6 +27,7 @@ import java.util.zip.ZipException;
 record ObjectFiles(Path directory) {
     private static final Pattern LOOSE_OBJECT_PATH = Pattern.compile("[0-9a-f]{2}/[0-9a-f]{38}");
     private static final Pattern COMMIT_GRAPH_PATH = Pattern.compile("info/commit-graph(s/.*\\.graph)?");
+    private static final Pattern PACK_PATH = Pattern.compile("pack/pack-[0-9a-f]{40}\\.(pack|idx)");
     private static final int CHECKSUM_BYTES = 20;
     private static final int WRITE_BUFFER_BYTES = 32 << 10;
 
@@ -80,9 +81,15 @@ record ObjectFiles(Path directory) {
 
     /** Returns whether {@code file} is a commit graph that does not end with its checksum. {@code git fsck} can miss that. */
     boolean isDamagedCommitGraph(Path file) throws IOException {
-        if (!COMMIT_GRAPH_PATH.matcher(directory.relativize(file).toString()).matches()) {
-            return false;
-        }
+        return COMMIT_GRAPH_PATH.matcher(directory.relativize(file).toString()).matches() && hasWrongChecksum(file);
+    }
+
+    /** Returns whether {@code file} is a pack or its index, and does not end with its checksum. It reads the whole file. */
+    boolean isDamagedPack(Path file) throws IOException {
+        return PACK_PATH.matcher(directory.relativize(file).toString()).matches() && hasWrongChecksum(file);
+    }
+
+    private static boolean hasWrongChecksum(Path file) throws IOException {
         MessageDigest digest = createDigest();
         // A concurrent git gc may replace the file, so its size and content come from one descriptor.
         try (SeekableByteChannel channel = Files.newByteChannel(file)) {

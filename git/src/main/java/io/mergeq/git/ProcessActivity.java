@@ -1,16 +1,20 @@
 package io.mergeq.git;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * The resources that a process tree has used so far, as proc(5) reports them.
  *
- * @param counters the I/O counters and memory sizes of the processes; empty if the system does not report them
+ * @param counters the I/O counters, memory sizes and TCP send queues of the processes; empty if the system does not report them
  */
 record ProcessActivity(String counters, Duration cpuTime) {
     /** A process that only polls its socket can gain one 10 ms tick of user time and one of system time between samples. */
@@ -18,6 +22,10 @@ record ProcessActivity(String counters, Duration cpuTime) {
 
     /** These counts include failed calls, and an idle curl 8 keeps reading an empty descriptor. */
     private static final Pattern SYSTEM_CALL_COUNT = Pattern.compile("sysc[rw]: \\d+");
+
+    /** A line of /proc/net/tcp. The groups are tx_queue and the inode. */
+    private static final Pattern TCP_SOCKET =
+            Pattern.compile("(?m)^ *\\d+:(?: +\\S+){3} (\\w+):\\w+(?: +\\S+){4} +(\\d+)");
 
     static ProcessActivity readActivity(List<ProcessHandle> processes) {
         StringBuilder counters = new StringBuilder();
@@ -42,9 +50,36 @@ record ProcessActivity(String counters, Duration cpuTime) {
             String byteCounts = SYSTEM_CALL_COUNT
                     .matcher(Files.readString(directory.resolve("io")))
                     .replaceAll("");
-            return byteCounts + Files.readString(directory.resolve("statm"));
+            return byteCounts + Files.readString(directory.resolve("statm")) + readSendQueues(directory);
         } catch (IOException e) {
             return "";
         }
+    }
+
+    /** The I/O counters also omit send(2), and the kernel may need minutes to transmit what one call has passed to it. */
+    private static String readSendQueues(Path directory) {
+        StringBuilder queues = new StringBuilder();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(directory.resolve("fd"));
+                DirectoryStream<Path> tables = Files.newDirectoryStream(directory.resolve("net"), "{tcp,tcp6}")) {
+            Set<String> files = new HashSet<>();
+            for (Path descriptor : descriptors) {
+                files.add(Files.readSymbolicLink(descriptor).toString());
+            }
+            if (files.stream().noneMatch(file -> file.startsWith("socket:"))) {
+                return "";
+            }
+            for (Path table : tables) {
+                TCP_SOCKET
+                        .matcher(Files.readString(table))
+                        .results()
+                        .filter(socket -> files.contains("socket:[" + socket.group(2) + "]"))
+                        .map(socket -> socket.group(1))
+                        .distinct()
+                        .forEachOrdered(queues::append);
+            }
+        } catch (IOException | DirectoryIteratorException expected) {
+            // The process closed a descriptor or ended.
+        }
+        return queues.toString();
     }
 }

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,9 @@ final class RepairScheduler {
     private volatile long nextCheckNs = System.nanoTime();
     private CompletableFuture<Void> check = CompletableFuture.allOf();
     private CompletableFuture<Void> checkOrTimeout = check;
+
+    private final Lock packCheckLock = new ReentrantLock();
+    private long nextPackCheckNs = System.nanoTime();
 
     RepairScheduler(MirrorRepair repair) {
         this.repair = repair;
@@ -59,6 +64,21 @@ final class RepairScheduler {
     /** Starts a requested check, and waits until the latest check has ended or has run for {@link #MAX_WAIT_S}. */
     void runRequestedCheck() throws GitException {
         GitTask.awaitResult(startRequestedCheck());
+    }
+
+    /** Verifies the packs on the calling thread, unless that was done recently. Concurrent callers wait for the result. */
+    void checkPacks() throws IOException {
+        packCheckLock.lock();
+        try {
+            long startNs = System.nanoTime();
+            if (startNs - nextPackCheckNs >= 0) {
+                repair.repairPacks();
+                long endNs = System.nanoTime();
+                nextPackCheckNs = endNs + CHECK_INTERVAL_FACTOR * (endNs - startNs);
+            }
+        } finally {
+            packCheckLock.unlock();
+        }
     }
 
     synchronized boolean isCheckRunning() {

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +78,36 @@ class StalledRemoteIT {
         startServer(transport, "");
         proxy.limitResponseRate(FILE_BYTES / 5);
 
+        fetchMainline();
+    }
+
+    @Test
+    void completesSlowUpload() throws IOException {
+        startServer(Transport.HTTPS, "");
+        fetchMainline();
+        remote.getRemoteGit().runCommand("update-ref", "refs/heads/main", "main^");
+        proxy.limitRequestRate(FILE_BYTES / 6);
+
+        git.runCommand("push", Mirror.REMOTE, "refs/test/main:refs/heads/main");
+    }
+
+    @Test
+    @Timeout(120)
+    void endsStalledCommandOnceOutageIsOver() throws Exception {
+        startServer(Transport.HTTPS, "");
+        proxy.discardResponsesAfter(0);
+        for (String idleTime : List.of("2 s", "4 s", "8 s")) {
+            assertThatThrownBy(this::fetchMainline).hasMessageEndingWith("for " + idleTime);
+        }
+        long connectionCount = proxy.countConnections();
+        GitTask<GitResult> fetch = GitTask.startTask(() -> git.runCommand("fetch", Mirror.REMOTE, "main"));
+        while (proxy.countConnections() < connectionCount + 2) {
+            Thread.sleep(10);
+        }
+
+        proxy.discardResponsesAfter(Long.MAX_VALUE);
+
+        assertThatThrownBy(fetch::run).hasMessageContaining("received nothing").hasMessageNotContaining("16 s");
         fetchMainline();
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A loopback TCP proxy that can slow down responses, or discard them while its connections stay open. */
+/** A loopback TCP proxy that can slow down requests and responses, or discard responses while its connections stay open. */
 public final class FaultyProxy implements AutoCloseable {
     private static final int CHUNK_BYTES = 1_024;
 
@@ -20,6 +20,8 @@ public final class FaultyProxy implements AutoCloseable {
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final AtomicLong remainingResponseBytes = new AtomicLong(Long.MAX_VALUE);
     private volatile long responseBytesPerSecond = Long.MAX_VALUE;
+
+    private volatile long requestBytesPerSecond = Long.MAX_VALUE;
 
     public FaultyProxy(int targetPort) throws IOException {
         threads.execute(() -> acceptConnections(targetPort));
@@ -34,8 +36,18 @@ public final class FaultyProxy implements AutoCloseable {
         return Long.MAX_VALUE - remainingResponseBytes.get();
     }
 
+    public int countConnections() {
+        return sockets.size() / 2;
+    }
+
     public void discardResponsesAfter(long byteCount) {
         remainingResponseBytes.set(byteCount);
+    }
+
+    /** Also shrinks the receive buffer of new connections, so that the rest of a request waits at its sender. */
+    public void limitRequestRate(long bytesPerSecond) throws IOException {
+        requestBytesPerSecond = bytesPerSecond;
+        listener.setReceiveBufferSize(8 * CHUNK_BYTES);
     }
 
     public void limitResponseRate(long bytesPerSecond) {
@@ -66,10 +78,15 @@ public final class FaultyProxy implements AutoCloseable {
         }
     }
 
-    private static void copyRequests(Socket client, Socket server) {
+    private void copyRequests(Socket client, Socket server) {
         try (server) {
-            client.getInputStream().transferTo(server.getOutputStream());
-        } catch (IOException expected) {
+            byte[] chunk = new byte[CHUNK_BYTES];
+            InputStream input = client.getInputStream();
+            for (int byteCount = input.read(chunk); byteCount >= 0; byteCount = input.read(chunk)) {
+                Thread.sleep(1_000L * byteCount / requestBytesPerSecond);
+                server.getOutputStream().write(chunk, 0, byteCount);
+            }
+        } catch (IOException | InterruptedException expected) {
             // The connection was closed.
         }
     }

@@ -81,7 +81,10 @@ final class BuildRunner {
         try {
             workspace.startCleaning();
             BuildReport report = runSteps(request, workspace, control, log);
-            // The build's own git commands read the mirror's objects.
+            if (report.result() == BuildResult.FAILED) {
+                // The build's own git commands read the mirror's objects.
+                mirror.verifyPacks();
+            }
             return report.result() == BuildResult.FAILED && !mirror.isIntactSince(generation) ? MIRROR_DAMAGED : report;
         } catch (GitException e) {
             if (!mirror.isIntactSince(generation)) {

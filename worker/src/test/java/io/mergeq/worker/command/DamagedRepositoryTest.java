@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,42 @@ class DamagedRepositoryTest {
 
         assertThat(runBuild()).isEqualTo(BuildResult.CANCELLED);
         assertThat(runBuild()).isEqualTo(BuildResult.PASSED);
+    }
+
+    @Test
+    void damagedPackThatOnlyCommandReadsDoesNotCountAgainstChange() throws IOException {
+        worker.close();
+        String oldCommit = remote.pushToMainline(Map.of("old", "old\n"));
+        String tip = remote.pushToMainline(Map.of("old", "new\n", "a", "change\n"));
+        worker = startWorker();
+        assertThat(worker.startBuild(tip).awaitReport().result()).isEqualTo(BuildResult.PASSED);
+        Path mirror = dataDirectory.resolve("mirror.git");
+        Git git = new Git(mirror);
+        git.runCommand("repack", "-a", "-d", "--window=0");
+        Path index;
+        try (Stream<Path> files = Files.list(mirror.resolve("objects/pack"))) {
+            index = files.filter(file -> file.toString().endsWith(".idx"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        // Each line has the id, the type, the size, the packed size and the offset.
+        String[] fields = git.runCommand("verify-pack", "--verbose", index.toString())
+                .output()
+                .lines()
+                .filter(Pattern.compile("^" + remote.resolveRevision(oldCommit + ":old"))
+                        .asPredicate())
+                .findFirst()
+                .orElseThrow()
+                .split(" +", -1);
+        Path pack = Path.of(index.toString().replaceFirst("idx$", "pack"));
+        byte[] bytes = Files.readAllBytes(pack);
+        int offset = Integer.parseInt(fields[4]) + Integer.parseInt(fields[3]) - 1;
+        bytes[offset] = (byte) ~bytes[offset];
+        Files.delete(pack);
+        Files.write(pack, bytes);
+
+        assertThat(worker.startBuild(tip).awaitReport().result()).isEqualTo(BuildResult.CANCELLED);
+        assertThat(worker.startBuild(tip).awaitReport().result()).isEqualTo(BuildResult.PASSED);
     }
 
     @Test
